@@ -181,9 +181,11 @@ type Route struct {
 	// No meta leader confirmed this route, so the name may belong to a group with a higher ID.
 	Stale bool `protobuf:"varint,10,opt,name=stale,proto3" json:"stale,omitempty"`
 	// The number of voters that the group should have, or 0 if no catalog answered. replicas differs during a repair or a move.
-	ReplicaCount  uint32 `protobuf:"varint,11,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaCount uint32 `protobuf:"varint,11,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// A deletion of the group was attempted, so CreateGroups needs the group's leader.
+	HasDeletionAttempt bool `protobuf:"varint,12,opt,name=has_deletion_attempt,json=hasDeletionAttempt,proto3" json:"has_deletion_attempt,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -265,15 +267,24 @@ func (x *Route) GetReplicaCount() uint32 {
 	return 0
 }
 
+func (x *Route) GetHasDeletionAttempt() bool {
+	if x != nil {
+		return x.HasDeletionAttempt
+	}
+	return false
+}
+
 type Routes struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// ListGroups only: pass as `after` to get the next page. Empty on the last page.
 	NextPage string `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
-	// ResolveGroups only, if a meta leader answered: the value for the metadata key "sidelog-catalog-version".
+	// ResolveGroups and ListGroups only, if a meta leader answered: the value for the metadata key "sidelog-catalog-version".
 	CatalogVersion uint64 `protobuf:"varint,10,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With include_version_ages, from cluster version 4: element i is a lower bound of the age of version catalog_version - i.
+	VersionAgesUs []uint64 `protobuf:"varint,11,rep,packed,name=version_ages_us,json=versionAgesUs,proto3" json:"version_ages_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Routes) Reset() {
@@ -327,11 +338,20 @@ func (x *Routes) GetCatalogVersion() uint64 {
 	return 0
 }
 
+func (x *Routes) GetVersionAgesUs() []uint64 {
+	if x != nil {
+		return x.VersionAgesUs
+	}
+	return nil
+}
+
 type CreateGroupsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Groups []string               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	// 3 or 5. 0 means 3.
-	ReplicaCount  uint32 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// Only supersedes the earlier deletions of existing groups, which a writer may do. A missing name gets CODE_GROUP_NOT_FOUND.
+	ExistingOnly  bool `protobuf:"varint,3,opt,name=existing_only,json=existingOnly,proto3" json:"existing_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -378,6 +398,13 @@ func (x *CreateGroupsRequest) GetReplicaCount() uint32 {
 		return x.ReplicaCount
 	}
 	return 0
+}
+
+func (x *CreateGroupsRequest) GetExistingOnly() bool {
+	if x != nil {
+		return x.ExistingOnly
+	}
+	return false
 }
 
 type DeleteGroupRequest struct {
@@ -478,10 +505,12 @@ func (*DeleteGroupResponse) Descriptor() ([]byte, []int) {
 }
 
 type ResolveGroupsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        []string               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []string               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Asks for Routes.version_ages_us.
+	IncludeVersionAges bool `protobuf:"varint,2,opt,name=include_version_ages,json=includeVersionAges,proto3" json:"include_version_ages,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ResolveGroupsRequest) Reset() {
@@ -519,6 +548,13 @@ func (x *ResolveGroupsRequest) GetGroups() []string {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *ResolveGroupsRequest) GetIncludeVersionAges() bool {
+	if x != nil {
+		return x.IncludeVersionAges
+	}
+	return false
 }
 
 type ListGroupsRequest struct {
@@ -2610,7 +2646,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\fInitResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
-	"\acreated\x18\x02 \x01(\bR\acreated\"\xd0\x01\n" +
+	"\acreated\x18\x02 \x01(\bR\acreated\"\x82\x02\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1a\n" +
@@ -2619,22 +2655,26 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\x12\x14\n" +
 	"\x05stale\x18\n" +
 	" \x01(\bR\x05stale\x12#\n" +
-	"\rreplica_count\x18\v \x01(\rR\freplicaCount\"y\n" +
+	"\rreplica_count\x18\v \x01(\rR\freplicaCount\x120\n" +
+	"\x14has_deletion_attempt\x18\f \x01(\bR\x12hasDeletionAttempt\"\xa1\x01\n" +
 	"\x06Routes\x12)\n" +
 	"\x06routes\x18\x01 \x03(\v2\x11.sidelog.v1.RouteR\x06routes\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12'\n" +
 	"\x0fcatalog_version\x18\n" +
-	" \x01(\x04R\x0ecatalogVersion\"R\n" +
+	" \x01(\x04R\x0ecatalogVersion\x12&\n" +
+	"\x0fversion_ages_us\x18\v \x03(\x04R\rversionAgesUs\"w\n" +
 	"\x13CreateGroupsRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12#\n" +
-	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\"[\n" +
+	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12#\n" +
+	"\rexisting_only\x18\x03 \x01(\bR\fexistingOnly\"[\n" +
 	"\x12DeleteGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"\x15\n" +
-	"\x13DeleteGroupResponse\".\n" +
+	"\x13DeleteGroupResponse\"`\n" +
 	"\x14ResolveGroupsRequest\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\tR\x06groups\"W\n" +
+	"\x06groups\x18\x01 \x03(\tR\x06groups\x120\n" +
+	"\x14include_version_ages\x18\x02 \x01(\bR\x12includeVersionAges\"W\n" +
 	"\x11ListGroupsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +

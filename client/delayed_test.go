@@ -223,14 +223,49 @@ func (f *fixture) listSettings(group *client.Group, address string) map[string]a
 
 func TestDelayedDeletionUndoesNoLaterImportThatCreatesGroups(t *testing.T) {
 	f := newFixture(t, devtest.StartCluster(t, devcluster.Config{NodeCount: 3}))
-	group := f.createGroup()
-	recorder := &requestRecorder{method: api.Cluster_DeleteGroup_FullMethodName, isWithheld: true}
-	require.Error(t, f.openRecordedGroup(recorder, group.Name()).Delete(f.ctx, true))
-	_, err := f.client.Import(f.ctx, []client.ImportFile{{GroupName: group.Name(), Path: "delayed_test.go"}}, client.ImportOptions{CreateGroups: true})
-	require.NoError(t, err)
+	for _, name := range []string{"first-attempt", "after-refused-attempt"} {
+		f.run(name, func(t *testing.T, f *fixture) {
+			group := f.createGroup()
+			if name == "after-refused-attempt" {
+				f.attemptDeletion(group)
+			}
+			recorder := &requestRecorder{method: api.Cluster_DeleteGroup_FullMethodName, isWithheld: true}
+			require.Error(t, f.openRecordedGroup(recorder, group.Name()).Delete(f.ctx, true))
+			_, err := f.client.Import(f.ctx, []client.ImportFile{{GroupName: group.Name(), Path: "delayed_test.go"}}, client.ImportOptions{CreateGroups: true})
+			require.NoError(t, err)
 
-	recorder.sendAttempts()
-	_, violation := group.GetStatus(f.ctx, client.ReadOptions{})
-	knownbug.ExpectFailure(t, "A timed-out deletion can remove a group after a later import or restore", violation)
-	require.Equal(t, api.Code_CODE_GROUP_NOT_FOUND, api.GetCode(violation))
+			recorder.sendAttempts()
+			_, err = group.GetStatus(f.ctx, client.ReadOptions{})
+			require.NoError(t, err)
+			require.True(t, api.AsError(recorder.lastError).GetSuperseded(), recorder.lastError)
+		})
+	}
+}
+
+// attemptDeletion makes the group refuse a deletion, after which a creation of its name needs its leader.
+func (f *fixture) attemptDeletion(group *client.Group) {
+	f.append(group, "unread")
+	_, err := group.SetCursor(f.ctx, "c", 0)
+	require.NoError(f.t, err)
+	require.Equal(f.t, api.Code_CODE_FORCE_REQUIRED, api.GetCode(group.Delete(f.ctx, false)))
+}
+
+func TestUnsettledDeletionDelaysNoOtherGroupOfAnImport(t *testing.T) {
+	f := newFixture(t, devtest.StartCluster(t, devcluster.Config{NodeCount: 3}))
+	groups, err := f.client.CreateGroups(f.ctx, []string{"blocked", "other"}, 3)
+	require.NoError(t, err)
+	f.attemptDeletion(groups[0])
+	// The creation of "blocked" is unavailable until "other" has its record.
+	intercept := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoker grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if creation, _ := request.(*api.CreateGroupsRequest); slices.Contains(creation.GetGroups(), "blocked") {
+			if status, _ := groups[1].GetStatus(ctx, client.ReadOptions{}); status.GetNextOffset() == 0 {
+				return api.Refusedf(api.Code_CODE_UNAVAILABLE, "injected outage")
+			}
+		}
+		return invoker(ctx, method, request, response, connection, options...)
+	}
+	importer := f.newClient(client.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(intercept)}})
+	files := []client.ImportFile{{GroupName: "blocked", Path: "delayed_test.go"}, {GroupName: "other", Path: "delayed_test.go"}}
+	_, err = importer.Import(f.ctx, files, client.ImportOptions{CreateGroups: true})
+	require.NoError(t, err)
 }

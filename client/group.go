@@ -104,19 +104,24 @@ func (c *Client) CreateGroups(ctx context.Context, names []string, replicaCount 
 		return nil, err
 	}
 	return c.collectGroups(ctx, names, func(names []string) (map[string]*api.Route, error) {
-		routes := make(map[string]*api.Route, len(names))
-		for chunk := range slices.Chunk(names, maxNamesPerRequest) {
-			response, err := changeCatalog(ctx, c, api.ClusterClient.CreateGroups,
-				&api.CreateGroupsRequest{Groups: chunk, ReplicaCount: uint32(replicaCount)})
-			if err != nil {
-				return nil, err
-			}
-			for i, route := range response.Routes[:min(len(chunk), len(response.Routes))] {
-				routes[chunk[i]] = route
-			}
-		}
-		return routes, nil
+		return c.sendCreations(ctx, names, replicaCount, false)
 	})
+}
+
+// sendCreations returns the routes by name. isExistingOnly is as in api.CreateGroupsRequest.
+func (c *Client) sendCreations(ctx context.Context, names []string, replicaCount int, isExistingOnly bool) (map[string]*api.Route, error) {
+	routes := make(map[string]*api.Route, len(names))
+	for chunk := range slices.Chunk(names, maxNamesPerRequest) {
+		response, err := changeCatalog(ctx, c, api.ClusterClient.CreateGroups,
+			&api.CreateGroupsRequest{Groups: chunk, ReplicaCount: uint32(replicaCount), ExistingOnly: isExistingOnly})
+		if err != nil {
+			return nil, err
+		}
+		for i, route := range response.Routes[:min(len(chunk), len(response.Routes))] {
+			routes[chunk[i]] = route
+		}
+	}
+	return routes, nil
 }
 
 // ListGroups returns the groups whose name starts with prefix, ordered by name.

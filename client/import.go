@@ -98,7 +98,7 @@ type ImportOptions struct {
 	Timeout time.Duration
 	// FailedCheckScope says what a file blocks that fails its checks.
 	FailedCheckScope BlockScope
-	// CreateGroups creates each group of a GroupName that does not exist.
+	// CreateGroups creates each group of a GroupName that does not exist, and supersedes the earlier deletions of the others. It needs the meta group.
 	CreateGroups bool
 	// ReplicaCount is that of the created groups: 3 or 5; 0 means 3.
 	ReplicaCount int

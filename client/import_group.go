@@ -22,8 +22,17 @@ func (p *ImportPlan) lookUpGroups(ctx context.Context) {
 	case <-ctx.Done():
 		return
 	}
+	routes := lookup.routes
+	if p.options.CreateGroups {
+		// This supersedes the earlier deletions of the existing groups. One that needs its leader for that must not delay the others.
+		_, names = listGroupPlans(groups, func(g *groupPlan) bool {
+			route := routes[g.name]
+			return isConfirmed(route) && route.Error == nil && !route.HasDeletionAttempt
+		})
+		routes, _ = p.client.sendCreations(ctx, names, p.options.ReplicaCount, true) // resolveGroup tries the remaining groups.
+	}
 	for _, g := range groups {
-		if route := lookup.routes[g.name]; route != nil && route.Error == nil {
+		if route := routes[g.name]; route != nil && route.Error == nil {
 			g.group = p.client.registerGroup(g.name, route)
 		}
 	}
@@ -61,6 +70,8 @@ func (g *groupPlan) resolveGroup(ctx context.Context) (err error) {
 			g.group, err = g.client.CreateGroup(ctx, g.name, g.options.ReplicaCount)
 		case route.Error != nil:
 			err = route.Error
+		case g.options.CreateGroups:
+			g.group, err = g.retainGroup(ctx, route)
 		default:
 			g.group = g.client.registerGroup(g.name, route)
 		}
@@ -74,4 +85,26 @@ func (g *groupPlan) resolveGroup(ctx context.Context) (err error) {
 		g.lookup, g.router = nil, g.group.newFailFastRouter()
 	}
 	return nil
+}
+
+// retainGroup supersedes the earlier deletions of the group that found describes. If one has taken effect, it creates the name again.
+func (g *groupPlan) retainGroup(ctx context.Context, found *api.Route) (*Group, error) {
+	var routes map[string]*api.Route
+	err := g.callWithQueryTimeout(ctx, func(ctx context.Context) (err error) {
+		routes, err = g.client.sendCreations(ctx, []string{g.name}, g.options.ReplicaCount, true)
+		return err
+	})
+	switch route := routes[g.name]; {
+	case api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED:
+		// Either the node runs an earlier release, which orders no deletion, or the group will refuse the files too.
+		return g.client.registerGroup(g.name, found), nil
+	case err != nil:
+		return nil, err
+	case route == nil || g.shouldCreate(route):
+		return g.client.CreateGroup(ctx, g.name, g.options.ReplicaCount)
+	case route.Error != nil:
+		return nil, route.Error
+	default:
+		return g.client.registerGroup(g.name, route), nil
+	}
 }

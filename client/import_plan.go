@@ -387,16 +387,14 @@ func (g *groupPlan) queryChunk(ctx context.Context, files []*plannedFile) error 
 	if err := cmp.Or(g.resolveGroup(ctx), g.queryRefusal); err != nil {
 		return err
 	}
-	deadline := time.Now().Add(importStallTime * time.Duration(1+g.queryTimeoutCount))
-	ctx, cancelDeadline := context.WithDeadline(ctx, deadline)
-	defer cancelDeadline()
-	ctx, cancel := g.group.watchLeader(ctx)
-	defer cancel()
-	response, err := g.group.checkImport(ctx, g.router, g.buildCheckRequest(files))
+	var response *api.CheckImportResponse
+	err := g.callWithQueryTimeout(ctx, func(ctx context.Context) (err error) {
+		ctx, cancel := g.group.watchLeader(ctx)
+		defer cancel()
+		response, err = g.group.checkImport(ctx, g.router, g.buildCheckRequest(files))
+		return err
+	})
 	if err != nil {
-		if time.Until(deadline) < pollInterval {
-			g.queryTimeoutCount++
-		}
 		return err
 	}
 	g.limits = newGroupLimits(response)
@@ -406,6 +404,18 @@ func (g *groupPlan) queryChunk(ctx context.Context, files []*plannedFile) error 
 		}
 	}
 	return nil
+}
+
+// callWithQueryTimeout bounds the time for which an unavailable group occupies one of the maxGroupChecks.
+func (g *groupPlan) callWithQueryTimeout(ctx context.Context, call func(context.Context) error) error {
+	deadline := time.Now().Add(importStallTime * time.Duration(1+g.queryTimeoutCount))
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err := call(ctx)
+	if err != nil && time.Until(deadline) < pollInterval {
+		g.queryTimeoutCount++
+	}
+	return err
 }
 
 func (g *groupPlan) buildCheckRequest(files []*plannedFile) *api.CheckImportRequest {

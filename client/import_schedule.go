@@ -139,7 +139,7 @@ func (s *importScheduler) startChecks() {
 				err = g.check(s.ctx)
 			}
 			s.events <- func() {
-				if g.queryTimeoutCount > timeoutCount {
+				if g.queryTimeoutCount > timeoutCount && g.group != nil {
 					s.stalls.recordCheckTimeout(g.group)
 				}
 				s.finishCheck(g, err)

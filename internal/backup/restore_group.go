@@ -49,7 +49,7 @@ func isBeingRestored(status *api.GroupStatus) bool {
 }
 
 func (r *groupRestorer) restoreCopy(ctx context.Context, name string) error {
-	status, err := r.getTargetStatus(ctx, func() (*client.Group, error) { return r.client.OpenGroup(ctx, name) })
+	status, err := r.getTargetStatus(ctx, func() (*client.Group, error) { return r.openExistingGroup(ctx, name) })
 	if err != nil && api.GetCode(err) != api.Code_CODE_GROUP_NOT_FOUND {
 		return err
 	}
@@ -90,6 +90,19 @@ func (r *groupRestorer) restoreCopy(ctx context.Context, name string) error {
 		return err
 	}
 	return explainResizeError(resizeError)
+}
+
+// openExistingGroup also creates the name if it exists, which supersedes its earlier deletions.
+func (r *groupRestorer) openExistingGroup(ctx context.Context, name string) (*client.Group, error) {
+	existing, err := r.client.OpenGroup(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	created, err := r.client.CreateGroup(ctx, name, r.getSavedReplicaCount())
+	if api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED {
+		return existing, nil // This caller can only compare the group with its copy.
+	}
+	return created, err
 }
 
 func explainResizeError(resizeError error) error {

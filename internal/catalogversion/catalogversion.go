@@ -23,12 +23,22 @@ func WithVersion(ctx context.Context, version uint64) context.Context {
 // GetVersion returns the version of the last WithVersion, or 0.
 func GetVersion(ctx context.Context) uint64 {
 	outgoing, _ := metadata.FromOutgoingContext(ctx)
-	version, _ := ParseVersion(outgoing.Get(Key)) // WithVersion wrote it.
+	version, _ := parseVersion(outgoing.Get(Key)) // WithVersion wrote it.
 	return version
 }
 
-// ParseVersion returns the last of the metadata's values, or 0 if there is none.
-func ParseVersion(values []string) (uint64, error) {
+// WithIncomingVersion returns the context of a received request that names version. 0 names none.
+func WithIncomingVersion(ctx context.Context, version uint64) context.Context {
+	return metadata.NewIncomingContext(ctx, metadata.Pairs(Key, strconv.FormatUint(version, 10)))
+}
+
+// ParseIncomingVersion returns the version that a received request names, or 0.
+func ParseIncomingVersion(ctx context.Context) (uint64, error) {
+	return parseVersion(metadata.ValueFromIncomingContext(ctx, Key))
+}
+
+// parseVersion returns the last of the metadata's values, or 0 if there is none.
+func parseVersion(values []string) (uint64, error) {
 	if len(values) == 0 {
 		return 0, nil
 	}

@@ -7,9 +7,9 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/catalogversion"
@@ -34,6 +34,8 @@ type settingKey struct {
 type changeTable struct {
 	versions                          map[settingKey]uint64
 	forgottenVersion, snapshotVersion uint64
+	// versionTimes holds when this node applied each of the latest versions, oldest first.
+	versionTimes []time.Time
 }
 
 // recordMutation takes in the mutation that is about to bring committed to version.
@@ -122,7 +124,7 @@ func runChangeOnLeader[Request, Response any](
 	local func(*leader, context.Context, Request) (*Response, error),
 	remote func(api.ClusterClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
 ) (*Response, error) {
-	version, err := catalogversion.ParseVersion(metadata.ValueFromIncomingContext(ctx, catalogversion.Key))
+	version, err := catalogversion.ParseIncomingVersion(ctx)
 	if err != nil {
 		return nil, err
 	}

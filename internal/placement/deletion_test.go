@@ -1,8 +1,12 @@
 package placement_test
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -119,4 +123,30 @@ func TestUnsettledDeletionBlocksNoOtherCreation(t *testing.T) {
 		require.Equal(check, api.Code_CODE_UNAVAILABLE, routes.Routes[0].Error.GetCode())
 		require.Nil(check, routes.Routes[1].Error)
 	})
+}
+
+func TestNodeAppliesNoHTTPDeletionAfterALaterCreation(t *testing.T) {
+	h := startHarness(t, devcluster.Config{NodeCount: 3})
+	leader := h.findMetaLeader()
+	receiver, groupID := h.pickOther(leader), h.createGroups(h.connect(leader), 3, "g")[0].GroupId
+	others := slices.DeleteFunc(slices.Clone(h.Nodes), func(node *devcluster.Node) bool { return node == receiver })
+	require.NoError(t, errors.Join(others[0].Pause(), others[1].Pause()))
+	request, err := http.NewRequestWithContext(h.ctx, http.MethodDelete, fmt.Sprintf("http://%s/v1/groups/g?group_id=%d", receiver.Address, groupID), nil)
+	require.NoError(t, err)
+	statusCodes := make(chan int, 1)
+	go func() {
+		defer close(statusCodes)
+		if response, err := http.DefaultClient.Do(request); err == nil {
+			statusCodes <- response.StatusCode
+			_ = response.Body.Close()
+		}
+	}()
+	h.waitUntil(func(check *assert.CollectT) { require.Contains(check, receiver.ReadLogTail(), "result=started") })
+	time.Sleep(200 * time.Millisecond) // The audit line precedes the handler.
+	require.NoError(t, errors.Join(receiver.Pause(), others[0].Resume(), others[1].Resume()))
+	_, err = devtest.NewClient(t, client.Config{Addresses: []string{leader.Address}}).CreateGroup(h.ctx, "g", 3)
+	require.NoError(t, errors.Join(err, receiver.Resume()))
+
+	require.Contains(t, []int{http.StatusConflict, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, <-statusCodes)
+	require.Equal(t, groupID, h.resolve(h.connect(leader), "g").GroupId)
 }

@@ -31,9 +31,13 @@ const (
 // CreateGroups creates the groups that do not exist, and returns once each has
 // a majority of its replicas. An existing group keeps its replica count.
 func (s *Service) CreateGroups(ctx context.Context, request *api.CreateGroupsRequest) (*api.Routes, error) {
-	request = &api.CreateGroupsRequest{Groups: request.Groups, ReplicaCount: cmp.Or(request.ReplicaCount, 3)}
+	request = &api.CreateGroupsRequest{Groups: request.Groups, ReplicaCount: cmp.Or(request.ReplicaCount, 3), ExistingOnly: request.ExistingOnly}
 	if err := api.ValidateReplicaCount(int(request.ReplicaCount)); err != nil {
 		return nil, err
+	}
+	// A meta leader of an earlier release would create the missing groups, and orders no deletion.
+	if request.ExistingOnly && s.node.GetRequiredVersion() < pb.ClusterVersion4 {
+		return s.ResolveGroups(ctx, &api.ResolveGroupsRequest{Groups: request.Groups})
 	}
 	return runChangeOnLeader(ctx, s, request, (*leader).createGroups, api.ClusterClient.CreateGroups)
 }
@@ -47,6 +51,9 @@ func (l *leader) createGroups(ctx context.Context, request *api.CreateGroupsRequ
 	l.inspect(func(*control.Controller) { storeCount = len(l.service.catalog.Stores) })
 	chunks := slices.Collect(slices.Chunk(routes, max(minGroupsPerChunk, chunkGroupsPerStore*storeCount)))
 	failures := mapConcurrently(chunks, chunkConcurrency, func(chunk []*api.Route) error {
+		if request.ExistingOnly {
+			return l.retainChunk(ctx, chunk)
+		}
 		return l.createChunk(ctx, chunk, int(request.ReplicaCount))
 	})
 	if failure := api.AsError(cmp.Or(failures...)); failure.GetSuperseded() && len(chunks) == 1 {
@@ -57,9 +64,9 @@ func (l *leader) createGroups(ctx context.Context, request *api.CreateGroupsRequ
 	return &api.Routes{Routes: routes}, nil
 }
 
-// registerGroups commits the groups that routes name, and sets the routes' IDs or errors.
+// registerGroups commits the groups that getGroupID returns for the names of routes, and sets the routes' IDs or errors.
 // It supersedes the earlier deletions of an existing group: in the catalog, and also in the group's log if a seal may have been sent.
-func (l *leader) registerGroups(ctx context.Context, routes []*api.Route, replicaCount int) error {
+func (l *leader) registerGroups(ctx context.Context, routes []*api.Route, getGroupID func(*control.Controller, string) (uint64, error)) error {
 	var minDeletionVersion uint64
 	l.inspect(func(*control.Controller) {
 		minDeletionVersion = min(cmp.Or(catalogversion.GetVersion(ctx), l.service.nextOffset), l.service.nextOffset) + 1
@@ -82,7 +89,7 @@ func (l *leader) registerGroups(ctx context.Context, routes []*api.Route, replic
 				return nil
 			}
 			for _, route := range routes {
-				groupID, err := c.CreateGroup(route.Group, replicaCount)
+				groupID, err := getGroupID(c, route.Group)
 				if control.NeedsLiveness(err) {
 					return err
 				}
@@ -114,7 +121,7 @@ func (l *leader) supersedeSeals(ctx context.Context, config *pb.Descriptor, minD
 
 // createChunk creates the groups that routes name, and completes the routes.
 func (l *leader) createChunk(ctx context.Context, routes []*api.Route, replicaCount int) error {
-	err := l.registerGroups(ctx, routes, replicaCount)
+	err := l.registerGroups(ctx, routes, func(c *control.Controller, name string) (uint64, error) { return c.CreateGroup(name, replicaCount) })
 	if err != nil {
 		return err
 	}
@@ -134,18 +141,41 @@ func (l *leader) createChunk(ctx context.Context, routes []*api.Route, replicaCo
 		for _, route := range routes {
 			if !c.IsCreated(route.GroupId) {
 				route.Error = api.Unknownf(api.Code_CODE_UNAVAILABLE, "group %q is registered, but no majority of its nodes has confirmed its replica", route.Group)
-			} else if route.Error == nil {
-				found := l.buildRoute(route.Group, route.GroupId)
-				route.Replicas, route.Leader, route.Error = found.Replicas, found.Leader, found.Error
 			}
+			l.completeRoute(route)
 		}
 	})
 	return nil
 }
 
+// retainChunk is createChunk for existing_only. It waits for no replica.
+func (l *leader) retainChunk(ctx context.Context, routes []*api.Route) error {
+	err := l.registerGroups(ctx, routes, func(_ *control.Controller, name string) (uint64, error) {
+		if record := l.service.catalog.FindGroup(name); record != nil {
+			return record.Config.GroupId, nil
+		}
+		return 0, control.NewGroupNotFoundError(name)
+	})
+	l.inspect(func(*control.Controller) {
+		for _, route := range routes {
+			l.completeRoute(route)
+		}
+	})
+	return err
+}
+
+// completeRoute needs the lock.
+func (l *leader) completeRoute(route *api.Route) {
+	if route.Error == nil {
+		found := l.buildRoute(route.Group, route.GroupId)
+		route.Replicas, route.Leader, route.ReplicaCount, route.Error = found.Replicas, found.Leader, found.ReplicaCount, found.Error
+	}
+}
+
 // DeleteGroup seals the group in its own log and then frees its name. If the
 // meta leader fails in between, the replicas report the seal to the next one.
 func (s *Service) DeleteGroup(ctx context.Context, request *api.DeleteGroupRequest) (*api.DeleteGroupResponse, error) {
+	arrivalTime := time.Now()
 	// The ID is pinned first, so that a retry cannot hit a re-created group.
 	if request.GroupId == 0 {
 		if err := api.ValidateName("group", request.Group); err != nil {
@@ -160,7 +190,15 @@ func (s *Service) DeleteGroup(ctx context.Context, request *api.DeleteGroupReque
 		}
 		request = &api.DeleteGroupRequest{Group: request.Group, GroupId: routes.Routes[0].GroupId, Force: request.Force}
 	}
-	response, err := runChangeOnLeader(ctx, s, request, (*leader).deleteGroup, api.ClusterClient.DeleteGroup)
+	// Unlike runChangeOnLeader, this never begins again at a later version: the caller may have given up before the creation that superseded it.
+	version, err := catalogversion.ParseIncomingVersion(ctx)
+	if err == nil && version == 0 && !isForwarded(ctx) {
+		version, err = s.readVersionAt(ctx, arrivalTime)
+	}
+	if err != nil {
+		return nil, err
+	}
+	response, err := runOnLeader(catalogversion.WithVersion(ctx, version), s, request, (*leader).deleteGroup, api.ClusterClient.DeleteGroup)
 	if failure := api.AsError(err); failure.GetCode() == api.Code_CODE_GROUP_NOT_FOUND && failure.Outcome == api.Outcome_OUTCOME_UNKNOWN {
 		return &api.DeleteGroupResponse{}, nil // an earlier attempt succeeded
 	}

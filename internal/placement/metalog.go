@@ -140,6 +140,7 @@ func (s *Service) applyRecord(mutation *metapb.Mutation, sizeBytes int, isSnapsh
 	}
 	s.catalog.Apply(mutation)
 	s.nextOffset++
+	s.changes.recordVersionTime()
 }
 
 // commitMutation appends a mutation and applies it. The expected offset makes

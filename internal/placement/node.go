@@ -21,6 +21,8 @@ type Node interface {
 	ClusterID() uint64
 	SetClusterID(clusterID uint64) error
 	GetClusterVersion() uint32
+	// GetRequiredVersion reaches a version before any node can activate it.
+	GetRequiredVersion() uint32
 	RequireClusterVersion(version uint32, feature string) error
 	RaiseClusterVersion(required, active uint32) error
 	FormerStoreIDs() []uint64

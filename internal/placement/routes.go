@@ -59,9 +59,12 @@ func (l *leader) resolveGroups(ctx context.Context, request *api.ResolveGroupsRe
 		return nil, err
 	}
 	routes := make([]*api.Route, len(request.Groups))
-	var version uint64
+	response := &api.Routes{Routes: routes}
 	l.inspect(func(*control.Controller) {
-		version = l.service.nextOffset
+		response.CatalogVersion = l.service.nextOffset
+		if request.IncludeVersionAges && l.service.catalog.ClusterVersion >= pb.ClusterVersion4 {
+			response.VersionAgesUs = l.service.changes.listVersionAges()
+		}
 		for i, name := range request.Groups {
 			routes[i] = l.buildRoute(name, l.service.catalog.FindGroup(name).GetConfig().GetGroupId())
 		}
@@ -71,7 +74,7 @@ func (l *leader) resolveGroups(ctx context.Context, request *api.ResolveGroupsRe
 			route.Error = explainMissingRoute(route.Group, route.Error)
 		}
 	}
-	return &api.Routes{Routes: routes, CatalogVersion: version}, nil
+	return response, nil
 }
 
 // explainMissingRoute returns the validation error of an invalid name, or else cause.
@@ -157,6 +160,7 @@ func (l *leader) listGroups(ctx context.Context, request *api.ListGroupsRequest)
 	var page *api.Routes
 	l.inspect(func(*control.Controller) {
 		page = l.service.buildPage(request, func(config *pb.Descriptor) *api.Route { return l.buildRoute(config.Name, config.GroupId) })
+		page.CatalogVersion = l.service.nextOffset
 	})
 	return page, nil
 }

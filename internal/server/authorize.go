@@ -39,7 +39,7 @@ var rules = map[string]rule{
 	api.Cluster_GetOverview_FullMethodName:         requireAnywhere(security.RoleRead),
 	api.Cluster_GetGroupOverview_FullMethodName:    requireOnGroup(security.RoleRead),
 	api.Cluster_GetNodeStatus_FullMethodName:       requireAnywhere(security.RoleRead),
-	api.Cluster_CreateGroups_FullMethodName:        requireOnGroups(security.RoleAdmin),
+	api.Cluster_CreateGroups_FullMethodName:        authorizeCreation,
 	api.Cluster_DeleteGroup_FullMethodName:         requireOnGroup(security.RoleAdmin),
 	api.Cluster_MoveLeader_FullMethodName:          requireOnCluster(security.RoleAdmin),
 	api.Cluster_MoveReplica_FullMethodName:         requireOnCluster(security.RoleAdmin),
@@ -105,6 +105,14 @@ func requireOnGroups(role security.Role) rule {
 		}
 		return caller.identity.AuthorizeAny(role)
 	}
+}
+
+// authorizeCreation lets a writer's import supersede the earlier deletions of its groups.
+func authorizeCreation(caller *session, request any) error {
+	if creation, _ := request.(*api.CreateGroupsRequest); creation.GetExistingOnly() {
+		return requireOnGroups(security.RoleWrite)(caller, request)
+	}
+	return requireOnGroups(security.RoleAdmin)(caller, request)
 }
 
 // authorizeRevocationList lets a reader's backup save the revocations, without the names of their holders.

@@ -179,3 +179,24 @@ func TestSecuredCluster(t *testing.T) {
 		require.Equal(t, []string{"renewed.test"}, result.TLS.PeerCertificates[0].DNSNames)
 	})
 }
+
+func TestWriterSupersedesDeletionsAndCreatesNoGroup(t *testing.T) {
+	t.Parallel()
+	directory := createCertificates(t).OutputDirectory
+	c := startCluster(t, Config{CertDirectory: directory})
+	c.createGroup(c.addresses[0], "team.a")
+	sendRequest := func(callerName, address string, names ...string) (*api.Routes, error) {
+		cluster := api.NewClusterClient(newTLSCaller(t, directory, callerName).dial(address))
+		return cluster.CreateGroups(t.Context(), &api.CreateGroupsRequest{Groups: names, ExistingOnly: true})
+	}
+	for _, address := range c.addresses {
+		routes, err := sendRequest("writer", address, "team.a", "team.missing")
+		require.NoError(t, err)
+		require.Nil(t, routes.Routes[0].Error)
+		require.Equal(t, api.Code_CODE_GROUP_NOT_FOUND, routes.Routes[1].Error.GetCode())
+	}
+	for callerName, name := range map[string]string{"reader": "team.a", "writer": "other"} {
+		_, err := sendRequest(callerName, c.addresses[0], name)
+		requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
+	}
+}

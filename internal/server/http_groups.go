@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/catalogversion"
 	"github.com/milvale/sidelog/internal/memory"
 )
 
@@ -25,7 +26,7 @@ func handleListGroups(c *call) error {
 	for index, route := range page.Routes {
 		groups[index] = encodeRoute(route)
 	}
-	writeJSON(c.writer, http.StatusOK, object{"groups": groups, "next_page": page.NextPage})
+	writeJSON(c.writer, http.StatusOK, object{"groups": groups, "next_page": page.NextPage, "catalog_version": page.CatalogVersion})
 	return nil
 }
 
@@ -37,12 +38,13 @@ func handleCreateGroup(c *call) error {
 		}
 		request.ReplicaCount = uint32(*replicaCount)
 	}
+	version := c.parseUint("catalog_version")
 	if err := c.authorize(api.Cluster_CreateGroups_FullMethodName, request); err != nil {
 		return err
 	}
 	ctx, cancel := c.newContext()
 	defer cancel()
-	route, err := getSingleRoute(c.placement.CreateGroups(ctx, request))
+	route, err := getSingleRoute(c.placement.CreateGroups(catalogversion.WithIncomingVersion(ctx, version), request))
 	if err != nil {
 		return err
 	}
@@ -52,12 +54,13 @@ func handleCreateGroup(c *call) error {
 
 func handleDeleteGroup(c *call) error {
 	request := &api.DeleteGroupRequest{Group: c.group, GroupId: c.groupID, Force: c.parseBool("force")}
+	version := c.parseUint("catalog_version")
 	if err := c.authorize(api.Cluster_DeleteGroup_FullMethodName, request); err != nil {
 		return err
 	}
 	ctx, cancel := c.newContext()
 	defer cancel()
-	if _, err := c.placement.DeleteGroup(ctx, request); err != nil {
+	if _, err := c.placement.DeleteGroup(catalogversion.WithIncomingVersion(ctx, version), request); err != nil {
 		return err
 	}
 	writeJSON(c.writer, http.StatusOK, object{"group": c.group, "deleted": true})

@@ -93,6 +93,9 @@ func discardBody(w http.ResponseWriter, r *http.Request) {
 
 func encodeError(failure *api.Error) object {
 	body := object{"code": failure.Code.Label(), "message": failure.Message, "outcome": failure.Outcome.Label()}
+	if failure.Superseded {
+		body["superseded"] = true
+	}
 	switch failure.Code {
 	case api.Code_CODE_OFFSET_MISMATCH, api.Code_CODE_NOT_WRITTEN:
 		body["next_offset"] = failure.NextOffset

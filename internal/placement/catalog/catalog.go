@@ -134,7 +134,8 @@ func (c *Catalog) ListGroups(prefix, after string, limit int) (groups []*metapb.
 
 // BuildRoute returns the route to the voters of config, without a leader.
 func (c *Catalog) BuildRoute(config *pb.Descriptor) *api.Route {
-	route := &api.Route{Group: config.Name, GroupId: config.GroupId, ReplicaCount: uint32(len(c.Groups[config.GroupId].GetTargetStoreIds()))}
+	record := c.Groups[config.GroupId]
+	route := &api.Route{Group: config.Name, GroupId: config.GroupId, ReplicaCount: uint32(len(record.GetTargetStoreIds())), HasDeletionAttempt: record.GetHasDeletionAttempt()}
 	for _, storeID := range ListVoters(config) {
 		// A lost store and its successor can share an address.
 		if address := c.Stores[storeID].GetAddress(); address != "" && !slices.Contains(route.Replicas, address) {
