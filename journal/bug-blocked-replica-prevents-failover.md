@@ -15,7 +15,7 @@ A recovery fails if a replica's pending writes take more than 20 s for any other
 
 **Cost.** Such a failover takes 10 s longer. A crash during the drop [left the entry without its file](bug-crash-during-drop-of-blocked-entry.md) until a later fix.
 
-**Not changed.** `verify` checks the stored log, so it does not count the file of a blocked write. `status` does.
+`verify` [did not count the file of a blocked write](bug-verify-omits-blocked-file.md) until a later fix.
 
 **Tests**, in package `node`:
 

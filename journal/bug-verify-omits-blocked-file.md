@@ -1,11 +1,13 @@
-# `verify` does not count the missing file of a blocked write
+# `verify` did not count a side file that was missing at its commit
 
-**Found by** an independent model reviewer of the fix of [missing files](bug-missing-file-at-link.md).
+**Found by** an independent model reviewer of [the block on a missing side file](bug-missing-file-at-link.md).
 
-**How it showed.** `status` reported the damage, and `verify` counted no damaged file.
+**How it showed.** A follower's staged file was removed. While its write was blocked, `status` reported the damage, and `verify` 0 dangling references.
 
-**Cause.** The check reads the stored references, and a blocked write has stored none.
+**Cause.** The check of a replica reads the stored log, which lacks the blocked write.
 
-**Open.** No fix was tried.
+**Fix.** The check also counts the group's files that the side store lists as damaged and that the stored log did not name.
 
-**Test.** `node.TestCheckCountsAFileMissingAtItsLink`, which is expected to fail.
+**Cost.** A voter's removal waits while another voter is blocked in this way.
+
+**Test.** `node.TestCheckCountsAFileMissingAtItsLink`. On three processes with both followers blocked, `verify` counted 0 dangling references, and now counts 2.

@@ -38,8 +38,10 @@ func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughInde
 	if err != nil {
 		return nil, err
 	}
+	isChecked := map[sidestore.FileName]bool{}
 	err = n.reader.readStore(func() (err error) {
 		check, err = n.store.Recount(groupID, fromIndex, throughIndex, func(reference sidestore.Reference) (uint64, error) {
+			isChecked[reference.Name] = true
 			info, err := n.config.FS.Stat(getSidePath(n.directory, reference.Name))
 			if err = errors.Join(err, n.files.Verify(ctx, reference)); err != nil {
 				return 0, err
@@ -54,6 +56,12 @@ func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughInde
 	if check == nil {
 		return nil, api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "node %s has no stored replica of group %d", n.config.Address, groupID)
 	}
+	// Recount reads the stored log, which lacks the references of a write that a missing file blocks.
+	for _, reference := range n.files.ListDamaged() {
+		if reference.Name.GroupID == groupID && !isChecked[reference.Name] {
+			n.countUnstoredDamage(check, reference.Name)
+		}
+	}
 	n.damagedEntries.reportRanges(groupID, check.DamagedEntries)
 	for _, table := range damagedTables {
 		check.DamagedCount++
@@ -64,6 +72,16 @@ func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughInde
 	}
 	check.HasLogChecksum = check.HasLogChecksum && throughIndex <= summary.AppliedIndex
 	return check, nil
+}
+
+// countUnstoredDamage adds to check a damaged file whose entry was not stored when the recount began.
+func (n *Node) countUnstoredDamage(check *pb.ReplicaCheck, name sidestore.FileName) {
+	count, state := &check.DamagedCount, "damaged"
+	if _, err := n.config.FS.Stat(getSidePath(n.directory, name)); errors.Is(err, fs.ErrNotExist) {
+		count, state = &check.DanglingCount, "missing"
+	}
+	*count++
+	check.Errors = append(check.Errors, fmt.Sprintf("group %d: %s: the side file of a pending write is %s", name.GroupID, name, state))
 }
 
 func (n *Node) checkTables(ctx context.Context) (damagedTables []string, err error) {

@@ -12,7 +12,6 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // stageWithMissingFile stages data on leader, and removes the staged file of follower.
@@ -153,6 +152,9 @@ func TestCrashBeforeTheRepairOfAFileMissingAtItsLink(t *testing.T) {
 		follower.stopOnCrashImage()
 		follower.start()
 		require.Len(t, follower.files.ListDamaged(), 1)
+		check, err := follower.CheckReplica(t.Context(), g.id, 0, 0)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, check.DanglingCount)
 		for _, peer := range c.listOthers(follower) {
 			peer.setFaults(faultfs.Faults{})
 		}
@@ -343,8 +345,9 @@ func TestBlockedEntryDoesNotConfirmARolledBackReplica(t *testing.T) {
 }
 
 func TestCheckCountsAFileMissingAtItsLink(t *testing.T) {
+	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		g, leader, follower := c.createGroup(), c.nodes[0], c.nodes[2]
+		g, other, leader, follower := c.createGroup(), c.createGroup(), c.nodes[0], c.nodes[2]
 		c.nodes[1].stop()
 		commit := g.stageWithMissingFile(leader, follower, generateData(1, payloadBytes))
 		stalledReads := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: fmt.Sprintf("side/g%d-*", g.id), Stall: true}
@@ -353,13 +356,18 @@ func TestCheckCountsAFileMissingAtItsLink(t *testing.T) {
 		go func() { committed <- commit() }()
 		time.Sleep(time.Second)
 		check, err := follower.CheckReplica(t.Context(), g.id, 0, 0)
+		otherCheck, otherErr := follower.CheckReplica(t.Context(), other.id, 0, 0)
 		leader.setFaults(faultfs.Faults{})
 		t.Logf("the commit, whose outcome may be unknown, returned %v", <-committed)
 		require.NoError(t, err)
-		var violation error
-		if check.DanglingCount+check.DamagedCount == 0 {
-			violation = fmt.Errorf("the check of group %d reports no missing file", g.id)
-		}
-		knownbug.ExpectFailure(t, "A verification does not count a side file that is missing at its commit", violation)
+		require.EqualValues(t, 1, check.DanglingCount)
+		require.Zero(t, check.DamagedCount+check.DriftBytes)
+		require.Len(t, check.Errors, 1)
+		require.NoError(t, otherErr)
+		require.Empty(t, otherCheck.Errors)
+		waitUntil(t, "the file is repaired", func() bool { return len(follower.files.ListDamaged()) == 0 })
+		check, err = follower.CheckReplica(t.Context(), g.id, 0, 0)
+		require.NoError(t, err)
+		require.Empty(t, check.Errors)
 	})
 }
