@@ -6,6 +6,9 @@
 
 **Cause.** `ListKeys` reads the keys from the store, after a barrier behind all of the group's pending writes.
 
-**Open.** No fix was tried. The barrier needs to cover only the writes of applied keys, and those could be served from memory.
+**Fix.** The barrier is gone. The replica lists the key records of its pending writes, and `replica.KeyRange` merges them with the store's by sequence.
+The list precedes the read of the store, so a write that completes in between is in at least one. The range ends at the key count of the backup's status.
+A barrier behind only the writes with keys would not do: the key of the last acknowledged append can be in the write that hangs.
 
-**Test.** `node.TestKeysAreListedWhileTheLeaderCannotWrite`, which is expected to fail.
+**Tests.** `node.TestKeysAreListedWhileTheLeaderCannotWrite`, `node.TestListedKeysIncludeThoseOfPendingWrites`.
+On three processes, the backup failed after 30 s, and now succeeds.

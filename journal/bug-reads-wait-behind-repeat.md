@@ -6,6 +6,7 @@
 
 **Cause.** The answer to a repeat waits in a barrier for the first attempt's commit, and barriers are released only in order.
 
-**Open.** No fix was tried. Reads could pass such a barrier, if the answers to writes keep their order.
+**Fix.** Every satisfied barrier is released. A read depends only on its own read index, and a repeat still waits for its own index and quorum.
+The answers to writes keep their order, because their indexes never decrease. Repeats also no longer count towards the 16,384 reads that may wait in a group.
 
-**Test.** `node.TestLeaderReadPassesTheRepeatOfAPendingWrite`, which is expected to fail.
+**Test.** `node.TestLeaderReadPassesTheRepeatOfAPendingWrite`. On three processes, reads got 503 from 12 s after the expiry, and now get 200 through the run's end at 27 s.

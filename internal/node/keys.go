@@ -13,32 +13,22 @@ import (
 )
 
 // VisitKeys visits the local replica's key records whose sequence is in
-// (afterSequence, throughSequence], as logstore.Store.VisitKeys does. The
+// (afterSequence, throughSequence], as replica.KeyRange.VisitKeys does. The
 // replica must have applied throughSequence: pass the KeyCount of one of its
 // views. visit must not block, so a caller that sends the records reads a page at a time.
 func (n *Node) VisitKeys(ctx context.Context, groupID, afterSequence, throughSequence uint64, visit func(*pb.KeyRecord) bool) error {
-	w := n.workers.getWorker(groupID)
-	summary, err := callWorker(ctx, w, func(set *replica.Set, done func(*pb.ReplicaSummary, *api.Error)) {
-		w.finishTurn() // Submits the writes of the applied keys, ahead of the barrier.
-		done(set.GetSummary(groupID))
+	keys, err := callWorker(ctx, n.workers.getWorker(groupID), func(set *replica.Set, done func(*replica.KeyRange, *api.Error)) {
+		done(set.OpenKeyRange(groupID, afterSequence, throughSequence))
 	})
 	if err != nil {
 		return err
 	}
-	if err := n.writer.Commit(n.ctx, logstore.NewBarrier(groupID)); err != nil {
-		return n.newStoppedError(api.Refusedf)
-	}
-	return n.visitDurableKeys(ctx, groupID, summary.ReplicaId, afterSequence, throughSequence, visit)
-}
-
-// visitDurableKeys fails if the replica was removed meanwhile, since its deleted keys would look like pruned ones.
-func (n *Node) visitDurableKeys(ctx context.Context, groupID, replicaID, afterSequence, throughSequence uint64, visit func(*pb.KeyRecord) bool) error {
-	if err := n.reader.readStore(func() error { return n.store.VisitKeys(groupID, afterSequence, throughSequence, visit) }); err != nil {
+	if err := n.reader.readStore(func() error { return keys.VisitKeys(visit) }); err != nil {
 		return err
 	}
 	summary, err := n.GetReplica(ctx, groupID)
-	if err == nil && summary.ReplicaId != replicaID {
-		return api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "replica %d of group %d on %s was removed", replicaID, groupID, n.config.Address)
+	if err == nil && summary.ReplicaId != keys.ReplicaID {
+		return api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "replica %d of group %d on %s was removed", keys.ReplicaID, groupID, n.config.Address)
 	}
 	return err
 }

@@ -15,6 +15,7 @@ type barrier struct {
 	// readID names the ReadIndex request that covers the barrier, once there is one.
 	readID      uint64
 	isConfirmed bool
+	isRead      bool
 	startTick   uint64
 	// done gets nil, or a refusal if the leadership ended first.
 	done func(*api.Error)
@@ -23,8 +24,13 @@ type barrier struct {
 // barrierQueue holds a leader's barriers in the order of their arrival.
 type barrierQueue []barrier
 
+// addBarrier takes a minIndex of 0 for a read, and the index of the log's last entry for the answer to a write.
 func (r *replica) addBarrier(minIndex uint64, done func(*api.Error)) {
-	r.leader.barriers = append(r.leader.barriers, barrier{minIndex: minIndex, startTick: r.set.tickCount, done: done})
+	isRead := minIndex == 0
+	if isRead {
+		r.leader.waitingReadCount++
+	}
+	r.leader.barriers = append(r.leader.barriers, barrier{minIndex: minIndex, isRead: isRead, startTick: r.set.tickCount, done: done})
 	r.markDirty()
 	r.activate()
 }
@@ -56,13 +62,21 @@ func (q *barrierQueue) confirmRead(readID, index uint64) {
 	}
 }
 
-// releaseBarriers answers the barriers that are satisfied.
-func (q *barrierQueue) releaseBarriers(appliedIndex uint64) {
-	count := 0
-	for ; count < len(*q) && (*q)[count].isConfirmed && (*q)[count].minIndex <= appliedIndex; count++ {
-		(*q)[count].done(nil)
+// releaseBarriers answers the barriers that are satisfied, so a read passes the answer to a write that cannot commit.
+// The answers to writes keep their order, because Raft confirms them in order and their minIndex never decreases.
+func (l *leaderState) releaseBarriers(appliedIndex uint64) {
+	isSatisfied := func(b barrier) bool { return b.isConfirmed && b.minIndex <= appliedIndex }
+	// done may add a barrier, which is unconfirmed, or panic, so the queue changes only afterwards.
+	for _, b := range l.barriers {
+		if !isSatisfied(b) {
+			continue
+		}
+		if b.isRead {
+			l.waitingReadCount--
+		}
+		b.done(nil)
 	}
-	*q = slices.Delete(*q, 0, count)
+	l.barriers = slices.DeleteFunc(l.barriers, isSatisfied)
 }
 
 // hasStuckRead reports whether the heartbeats of a ReadIndex request may have been lost.

@@ -33,6 +33,8 @@ type leaderState struct {
 	keys           keyReader
 	barriers       barrierQueue
 	followers      []follower
+	// waitingReadCount is the number of barriers with isRead.
+	waitingReadCount int
 	// membershipIndex is the index of the last proposed membership change.
 	membershipIndex uint64
 	// defaultTruncationIndex is the index of the last truncation that the cluster's default retention proposed. The log does not order

@@ -179,7 +179,7 @@ func (r *replica) process() {
 func (r *replica) handleReady() bool {
 	hadReady := r.raft.HandleReady()
 	if hadReady && r.leader != nil {
-		r.leader.barriers.releaseBarriers(r.applied.Index)
+		r.leader.releaseBarriers(r.applied.Index)
 	}
 	return hadReady
 }

@@ -124,7 +124,7 @@ func (s *Set) read(target Target, consistency api.Consistency, done func(*replic
 	case consistency == api.Consistency_CONSISTENCY_FOLLOWER:
 		r.recordFollowerRead()
 		finish(nil)
-	case len(r.leader.barriers) >= maxBarrierCount:
+	case r.leader.waitingReadCount >= maxBarrierCount:
 		finish(api.Refusedf(api.Code_CODE_OVERLOADED, "group %s has %d reads waiting", target, maxBarrierCount))
 	default:
 		r.addBarrier(0, finish)

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
@@ -114,6 +115,14 @@ func (g *Group) getLogState() durableState {
 
 // HasPendingWrites reports whether a submitted write is not durable yet.
 func (g *Group) HasPendingWrites() bool { return len(g.writes) > 0 }
+
+// ListPendingKeys returns the key records of the submitted writes that are not complete.
+func (g *Group) ListPendingKeys() (records []*pb.KeyRecord) {
+	for _, pending := range g.writes {
+		records = append(records, pending.write.GetKeys()...)
+	}
+	return records
+}
 
 // CompleteWrite reports that the oldest submitted write is durable.
 func (g *Group) CompleteWrite(write *logstore.Write) {

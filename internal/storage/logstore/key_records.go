@@ -26,14 +26,16 @@ func (l *Log) PutKey(record *pb.KeyRecord) {
 		l.unsavedKeys = map[KeyHash]*pb.KeyRecord{}
 	}
 	l.unsavedKeys[hash] = record
-	write := l.getWrite()
-	write.setKey(record)
-	write.keys = append(write.keys, record)
+	l.getWrite().setKey(record)
 }
+
+// GetKeys returns the records of PutKey and StageKeys in w. The caller must not change them.
+func (w *Write) GetKeys() []*pb.KeyRecord { return w.keys }
 
 func (w *Write) setKey(record *pb.KeyRecord) {
 	value := w.setMessage(makeKeyRecordKey(w.groupID, record.KeyHash), record)
 	w.add(operation{kind: operationSet, key: makeKey(prefixKeyIndex, w.groupID, record.Result.GetSequence()), value: value})
+	w.keys = append(w.keys, record)
 }
 
 func (w *Write) deleteKeys() {
