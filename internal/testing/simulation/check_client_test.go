@@ -51,7 +51,10 @@ func (g *group) checkCommittedCommand(state *committedEntry, command *pb.Command
 		}
 		check(g.usesForce || state.snapshot == nil || before <= state.snapshot.CoversBefore, "truncation past the snapshot needs force")
 	case *pb.Command_SetCursor:
-		check(state.firstOffset <= kind.SetCursor.Offset && kind.SetCursor.Offset <= state.NextOffset, "cursors stay within the log")
+		// A command that only raises the version restates the offset, which a forced truncation may have passed.
+		offset, exists := state.cursors[kind.SetCursor.Name]
+		isUnchanged := exists && offset == kind.SetCursor.Offset
+		check((isUnchanged || state.firstOffset <= kind.SetCursor.Offset) && kind.SetCursor.Offset <= state.NextOffset, "cursors stay within the log")
 	case *pb.Command_Fence:
 		_, isKnown := g.fenceTokens[kind.Fence.Token]
 		check(!isKnown, "refused is never applied")
