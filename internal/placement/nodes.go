@@ -65,7 +65,7 @@ func (l *leader) setNodeState(ctx context.Context, request *api.SetNodeStateRequ
 				return err
 			}
 		}
-		storeID, err := c.FindStore(request.Address)
+		storeID, err := c.FindStoreForState(request.Address, request.State)
 		if err != nil {
 			return err
 		}

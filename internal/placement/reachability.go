@@ -87,7 +87,7 @@ func (s *Service) observeProber(ctx context.Context, request *metapb.ProbeReques
 // suspectIfUnreachable spares an operator who has just stopped the node at address the wait for its timeout.
 func (l *leader) suspectIfUnreachable(ctx context.Context, address string) {
 	var storeID uint64
-	l.inspect(func(c *control.Controller) { storeID, _ = c.FindStore(address) }) // 0 for an unknown address
+	l.inspect(func(c *control.Controller) { storeID, _ = c.FindStoreForState(address, api.NodeState_NODE_STATE_LOST) }) // 0 for an unknown address
 	if storeID == 0 {
 		return
 	}

@@ -83,9 +83,12 @@ func (t *storeTable) ExplainLiveness(status *api.ClusterStatus) {
 }
 
 func (t *storeTable) explainSilence(s *store) string {
+	ownerID, _ := t.FindStore(s.record.Address) // 0 if s has a successor elsewhere
 	switch silence := t.now.Sub(s.lastReport); {
 	case s.record.SuccessorId != 0:
 		return fmt.Sprintf("store %016x has replaced it", s.record.SuccessorId)
+	case ownerID != s.record.Id && t.isLive(ownerID) && s.record.State != api.NodeState_NODE_STATE_LOST:
+		return fmt.Sprintf("store %016x has moved to its address; `sidelog node mark-lost` removes only the former store", ownerID)
 	case t.IsLivenessUnknown(s.record.Id):
 		return "not known yet: the meta leader awaits its report"
 	case s.status == nil:

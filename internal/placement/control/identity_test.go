@@ -38,6 +38,35 @@ func TestStoreChangesItsAddressOnlyOnceItIsSilent(t *testing.T) {
 	require.NoError(t, f.admit(livenessTimeout, 1, "moved", nil))
 }
 
+func TestDeadStoreCanBeMarkedLostAfterAnotherMovedToItsAddress(t *testing.T) {
+	f := newFoundedFixture()
+	const deadID, movedID = 1, 2
+	address := f.GetAddress(deadID)
+	for range 2 * livenessTimeout / sweepInterval {
+		f.Plan(f.now.Add(sweepInterval))
+	}
+	f.EndReportWait(deadID)
+	f.Report(&metapb.ReportRequest{Status: &api.NodeStatus{StoreId: movedID, Address: address}}, f.now)
+	for _, storeID := range []uint64{3, 4, 5} {
+		f.reportReplicas(storeID)
+	}
+
+	_, err := f.SetNodeState(address, api.NodeState_NODE_STATE_DECOMMISSIONING)
+	require.ErrorContains(t, err, "node mark-lost "+address, "the address names two stores")
+	require.Contains(t, f.explainSilence(f.stores[deadID]), "has moved to its address")
+	status, err := f.SetNodeState(address, api.NodeState_NODE_STATE_LOST)
+	require.NoError(t, err)
+	require.EqualValues(t, deadID, status.StoreId)
+	require.Equal(t, api.NodeState_NODE_STATE_LOST, f.stores[deadID].record.State)
+	require.True(t, f.stores[movedID].isInService())
+
+	_, err = f.SetNodeState(address, api.NodeState_NODE_STATE_LOST)
+	require.ErrorContains(t, err, "it is live")
+	status, err = f.SetNodeState(address, api.NodeState_NODE_STATE_DECOMMISSIONING)
+	require.NoError(t, err)
+	require.EqualValues(t, movedID, status.StoreId)
+}
+
 func TestStatusExplainsRefusedAndSilentStores(t *testing.T) {
 	f := newFoundedFixture()
 	for range 2 * livenessTimeout / sweepInterval {

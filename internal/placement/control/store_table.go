@@ -81,6 +81,35 @@ func (t *storeTable) FindStore(address string) (uint64, error) {
 	return found.record.Id, nil
 }
 
+// findFormerAddressOwner returns a store that is not lost and whose address s has taken by a move, or nil.
+// Such a store is not lost by itself, because it may only be moving too.
+func (t *storeTable) findFormerAddressOwner(s *store) (former *store) {
+	for _, other := range t.stores {
+		if other != s && other.record.Address == s.record.Address && other.record.State != api.NodeState_NODE_STATE_LOST &&
+			(former == nil || other.record.Id < former.record.Id) {
+			former = other
+		}
+	}
+	return former
+}
+
+// FindStoreForState is FindStore for a change to state. A loss first concerns the former owners of the address.
+func (t *storeTable) FindStoreForState(address string, state api.NodeState) (uint64, error) {
+	storeID, err := t.FindStore(address)
+	if err != nil {
+		return 0, err
+	}
+	former := t.findFormerAddressOwner(t.stores[storeID])
+	switch {
+	case former != nil && state == api.NodeState_NODE_STATE_LOST:
+		return former.record.Id, nil
+	case former != nil && state == api.NodeState_NODE_STATE_DECOMMISSIONING:
+		return 0, api.Refusedf(api.Code_CODE_CONFLICT, "cannot decommission node %s: store %016x has taken this address from store %016x; "+
+			"first start the latter elsewhere, or remove it with `sidelog node mark-lost %[1]s`", address, storeID, former.record.Id)
+	}
+	return storeID, nil
+}
+
 // GetAddress returns the address of a store, or "".
 func (t *storeTable) GetAddress(storeID uint64) string {
 	if s := t.stores[storeID]; s != nil {

@@ -179,17 +179,22 @@ func (c *Controller) finishDecommissioning() {
 
 // SetNodeState applies an operator's request to the node at address.
 func (c *Controller) SetNodeState(address string, state api.NodeState) (*api.NodeStatus, error) {
-	storeID, err := c.FindStore(address)
+	storeID, err := c.FindStoreForState(address, state)
 	if err != nil {
 		return nil, err
 	}
+	ownerID, _ := c.FindStore(address) // It has just succeeded.
 	s := c.stores[storeID]
 	if HasReachedState(s.record, state) {
 		state = s.record.State // Even an unchanged record supersedes the earlier requests.
 	} else if err := c.checkNodeState(s, state); err != nil {
 		return nil, err
 	}
-	c.editStore(s, func(record *metapb.Store) { record.State = state })
+	if storeID != ownerID {
+		c.markLost(s, c.stores[ownerID])
+	} else {
+		c.editStore(s, func(record *metapb.Store) { record.State = state })
+	}
 	return c.buildStoreStatus(s), nil
 }
 
