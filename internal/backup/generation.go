@@ -125,6 +125,9 @@ func (d *Directory) checkGenerationExists(numbers []uint64, number uint64) error
 // errNewerFormat marks an intact manifest that only a later release understands.
 var errNewerFormat = errors.New("a later release wrote it")
 
+// errUnreadableManifest marks a failed read, which is no evidence of damage.
+var errUnreadableManifest = errors.New("a manifest is unreadable; if that persists, remove it with 'sidelog generation prune --generation'")
+
 func (d *Directory) readGeneration(number uint64) (*backuppb.Generation, error) {
 	if number == format1Generation {
 		return d.readFormat1Generation()
@@ -132,7 +135,7 @@ func (d *Directory) readGeneration(number uint64) (*backuppb.Generation, error) 
 	path := d.getManifestPath(number)
 	content, err := d.readFile(path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errUnreadableManifest, err)
 	}
 	bodyBytes := max(len(content)-api.DigestBytes, 0)
 	if err := compareDigests(path, api.ComputeDigest(content[:bodyBytes]), content[bodyBytes:]); err != nil {

@@ -95,6 +95,7 @@ func (d *Directory) Save(ctx context.Context, logClient *client.Client, options 
 }
 
 // loadPreviousGeneration passes over damaged manifests, which must not stop new backups.
+// It fails on one that may be intact, because the new generation would lack its groups.
 func (r *saveRun) loadPreviousGeneration() error {
 	numbers, err := r.directory.listGenerationNumbers()
 	if err != nil {
@@ -104,7 +105,7 @@ func (r *saveRun) loadPreviousGeneration() error {
 		r.generation.Number = max(r.generation.Number, number+1)
 		if r.previous, err = r.directory.readGeneration(number); err == nil {
 			break
-		} else if errors.Is(err, errNewerFormat) {
+		} else if errors.Is(err, errNewerFormat) || errors.Is(err, errUnreadableManifest) || number == format1Generation {
 			return err
 		}
 		r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("generation %d is ignored: %v", number, err))

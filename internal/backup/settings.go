@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -76,21 +77,30 @@ func (r *Restore) restoreSettings(ctx context.Context) error {
 	return err
 }
 
-// findRevocations returns those of the selected and of the latest readable generation, because no revocation is ever undone.
-func (r *Restore) findRevocations() []*api.RevokedCertificate {
-	numbers, _ := r.directory.listGenerationNumbers() // The selected generation is readable.
+// findRevocations returns those of the selected and of the latest intact generation, because no revocation is ever undone.
+func (r *Restore) findRevocations() ([]*api.RevokedCertificate, error) {
+	numbers, err := r.directory.listGenerationNumbers()
+	if err != nil {
+		return nil, err
+	}
 	for _, number := range slices.Backward(numbers) {
-		if generation, _ := r.directory.readGeneration(number); generation.GetSettings() != nil {
-			return security.RevocationList(generation.Settings.RevokedCertificates).Merge(r.generation.Settings.GetRevokedCertificates())
+		if generation, err := r.directory.readGeneration(number); errors.Is(err, errUnreadableManifest) {
+			return nil, err
+		} else if generation.GetSettings() != nil {
+			return security.RevocationList(generation.Settings.RevokedCertificates).Merge(r.generation.Settings.GetRevokedCertificates()), nil
 		}
 	}
-	return r.generation.Settings.GetRevokedCertificates()
+	return r.generation.Settings.GetRevokedCertificates(), nil
 }
 
 func (r *Restore) restoreRevocations(ctx context.Context) error {
+	certificates, err := r.findRevocations()
+	if err != nil {
+		return fmt.Errorf("find the latest revocations: %w", err)
+	}
 	revocations, ctx := errgroup.WithContext(ctx)
 	revocations.SetLimit(maxRevocationsInFlight)
-	for _, certificate := range r.findRevocations() {
+	for _, certificate := range certificates {
 		revocations.Go(func() error {
 			_, err := callWithTimeout(ctx, r.options.Timeout, func(ctx context.Context) (*api.RevokedCertificates, error) {
 				return r.client.RevokeCertificate(ctx, certificate)
