@@ -126,7 +126,7 @@ func (r *saveRun) selectGroups(ctx context.Context) ([]string, error) {
 	if len(r.options.Groups) > 0 {
 		return r.options.Groups, nil
 	}
-	previousNames := slices.DeleteFunc(slices.Collect(maps.Keys(r.copies)), func(name string) bool { return !strings.HasPrefix(name, r.options.Prefix) })
+	previousNames := slices.DeleteFunc(slices.Collect(maps.Keys(r.copies)), func(name string) bool { return !pb.HasNamePrefix(name, r.options.Prefix) })
 	names, err := r.listNames(ctx, r.client.ListGroups)
 	if err != nil {
 		names, _ = r.listNames(ctx, r.client.ListStaleGroups)

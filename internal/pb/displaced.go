@@ -3,6 +3,7 @@ package pb
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 )
@@ -37,6 +38,21 @@ func ParseDisplacedName(name string) uint64 {
 	}
 	groupID, _ := strconv.ParseUint(name[index+len(displacedInfix):], 10, 64) // 0 if it is no number
 	return groupID
+}
+
+var displacedSuffixPattern = regexp.MustCompile("^" + regexp.QuoteMeta(displacedInfix) + `[0-9]*(\.|$)`)
+
+// HasNamePrefix reports whether prefix selects the group name. A displaced group gains no
+// prefix that ends inside the infix, so "team." does not select "team.displaced-2".
+func HasNamePrefix(name, prefix string) bool {
+	if !strings.HasPrefix(name, prefix) {
+		return false
+	}
+	start := strings.LastIndexByte(prefix, '.')
+	if start < 0 || len(prefix)-start >= len(displacedInfix) || !strings.HasPrefix(name[start:], displacedInfix) {
+		return true
+	}
+	return !displacedSuffixPattern.MatchString(name[start:])
 }
 
 // WithName returns the descriptor, or a copy of it, with that name.

@@ -3,7 +3,6 @@ package placement
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -112,7 +111,7 @@ func (p *peerServer) ListReplicas(ctx context.Context, request *metapb.ListRepli
 		return nil, api.AsError(err)
 	}
 	replicas = slices.DeleteFunc(replicas, func(replica *pb.ReplicaSummary) bool {
-		return !strings.HasPrefix(replica.Group.GetName(), request.Prefix) || (request.OmitFollowers && isSoundFollower(replica, request.Recipient.StoreId))
+		return !pb.HasNamePrefix(replica.Group.GetName(), request.Prefix) || (request.OmitFollowers && isSoundFollower(replica, request.Recipient.StoreId))
 	})
 	return &metapb.ListReplicasResponse{Replicas: replicas, Space: p.service.node.GetSpace()}, nil
 }

@@ -150,7 +150,7 @@ func (v *verification) listReplicas(ctx context.Context) {
 	// The configurations are read second, so every listed group is in them unless it was deleted.
 	var configs map[uint64]*pb.Descriptor
 	v.inspect(func(c *control.Controller) { configs = c.ListConfigs() })
-	maps.DeleteFunc(configs, func(_ uint64, config *pb.Descriptor) bool { return !strings.HasPrefix(config.Name, v.prefix) })
+	maps.DeleteFunc(configs, func(_ uint64, config *pb.Descriptor) bool { return !pb.HasNamePrefix(config.Name, v.prefix) })
 	groupIDs := slices.Collect(maps.Keys(v.pending))
 	if v.pending == nil {
 		groupIDs = slices.AppendSeq(slices.Collect(maps.Keys(configs)), maps.Keys(inventory.replicas))

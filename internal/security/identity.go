@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 )
 
 // Role is a permission level. Each role includes the lower ones.
@@ -116,7 +117,7 @@ func (i *Identity) OwnsCursor(cursor string) bool {
 // empty name therefore requires a grant on the whole cluster.
 func (i *Identity) Authorize(role Role, name string) error {
 	for _, grant := range i.Grants {
-		if grant.Role >= role && strings.HasPrefix(name, grant.Prefix) {
+		if grant.Role >= role && pb.HasNamePrefix(name, grant.Prefix) {
 			return i.checkExpiry()
 		}
 	}

@@ -123,6 +123,8 @@ func (c *Catalog) ListGroups(prefix, after string, limit int) (groups []*metapb.
 	for _, name := range c.sortedNames[start:] {
 		if !strings.HasPrefix(name, prefix) {
 			break
+		} else if !pb.HasNamePrefix(name, prefix) {
+			continue
 		}
 		if len(groups) == limit {
 			return groups, true

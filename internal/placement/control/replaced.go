@@ -145,8 +145,8 @@ func (c *Controller) listReplacedGroup(config *pb.Descriptor) {
 // chooseDisplacedName adds a number if the recovery of an earlier listing has taken the group's displaced name.
 func (t *groupTable) chooseDisplacedName(config *pb.Descriptor) string {
 	name := config.GetDisplacedName()
-	for number := 2; t.groupsByName[name] != nil; number++ {
-		name = config.WithName(fmt.Sprintf("%.80s.%d", getOriginalName(config), number)).GetDisplacedName()
+	for number := uint64(2); t.groupsByName[name] != nil; number++ {
+		name = fmt.Sprintf("%.80s%s%s", getOriginalName(config), pb.FormatDisplacedSuffix(number), pb.FormatDisplacedSuffix(config.GroupId))
 	}
 	return name
 }

@@ -102,7 +102,7 @@ func TestGroupIsListedAgainAfterTheRecoveryOfItsDisplacedGroup(t *testing.T) {
 	displacedID := f.replaceGroup(t, former.GroupId, 11)
 	require.True(t, f.returnReplica(t, 3, former, 5, 12))
 	require.Equal(t, displacedID, f.committed.FindGroup("g.displaced-2").GetConfig().GetGroupId())
-	require.Equal(t, former.GroupId, f.committed.FindGroup("g.2.displaced-2").GetConfig().GetGroupId())
+	require.Equal(t, former.GroupId, f.committed.FindGroup("g.displaced-2.displaced-2").GetConfig().GetGroupId())
 	require.True(t, f.hasLostName(&pb.ReplicaSummary{Group: former}))
 }
 
@@ -157,7 +157,7 @@ func TestRecoveredCatalogListsAReplacedGroupUnderAFreeDisplacedName(t *testing.T
 		if isNameTaken {
 			f.reportReplicas(1, successor, catalog.NewDescriptor(4, expectedName, stores))
 			f.AdoptFormerGroups([]*pb.Descriptor{former})
-			expectedName = "g.2.displaced-2"
+			expectedName = "g.displaced-2.displaced-2"
 		} else {
 			f.reportReplicas(1, former)
 			f.observeReplacement(former.GroupId)
@@ -193,7 +193,7 @@ func adoptInOrder(former, successor *pb.Descriptor) *recoveryFixture {
 }
 
 func TestSuccessorKeepsItsNameIfItIsReportedBeforeTheTombstoneOfItsPredecessor(t *testing.T) {
-	for name, displacedName := range map[string]string{"g": "g.displaced-2", "g.displaced-2": "g.2.displaced-2"} {
+	for name, displacedName := range map[string]string{"g": "g.displaced-2", "g.displaced-2": "g.displaced-2.displaced-2"} {
 		for _, recoveryCount := range []int{1, 3} {
 			former := catalog.NewDescriptor(2, name, []uint64{1, 2, 3})
 			successor := recoverInOtherGeneration(t, former, recoveryCount)
