@@ -18,7 +18,6 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 const inlineRecordBytes = 128 << 10
@@ -317,10 +316,6 @@ func TestRewriteAfterAStartOnAFullDiskLeavesTheStartBallast(t *testing.T) {
 			_, err = survivors.Write(make([]byte, 64<<10))
 		}
 		require.True(t, disk.IsFull(err), "error: %v", err)
-		var violation error
-		if !hasStartBallast() {
-			violation = fmt.Errorf("rewrites have spent all of %s/ballast.start", n.options.Directory)
-		}
-		knownbug.ExpectFailure(t, "After a start on a full disk, truncations can spend the next start's reserve", violation)
+		require.True(t, hasStartBallast(), "rewrites have spent all of ballast.start")
 	}, withSmallMemTables)
 }

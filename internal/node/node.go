@@ -190,7 +190,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 		return nil, err
 	}
 	n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())
-	n.files.RestoreStartBallast()
+	n.files.FinishStart()
 	return n.store.Recover()
 }
 

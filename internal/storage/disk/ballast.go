@@ -10,14 +10,8 @@ import (
 )
 
 const (
-	ballastFileName = "ballast"
-	maxBallastBytes = 16 << 20
-	// The start ballast is for a start on a full disk, after the running node has spent the other.
-	// It is released in steps, so that the program which filled the disk cannot take the rest.
-	startBallastFileName  = "ballast.start"
-	startBallastStepBytes = 8 << 10
-	// restoreMarginBytes stays free for the allocation's own metadata, and for the next commits.
-	restoreMarginBytes             = 4 * startBallastStepBytes
+	ballastFileName                = "ballast"
+	maxBallastBytes                = 16 << 20
 	minExtentBytes, maxExtentCount = 32 << 10, 64
 	// maxWrittenBallastBytes applies without fallocate, where every byte must be written.
 	maxWrittenBallastBytes = 256 << 10
@@ -124,14 +118,17 @@ func (b *ballast) removeFile() bool {
 }
 
 // shrinkFile frees releasedBytes or whatever is left, and reports whether it freed space.
-func (b *ballast) shrinkFile(releasedBytes int64) bool {
+func (b *ballast) shrinkFile(releasedBytes int64) bool { return b.shrinkFileAbove(releasedBytes, 0) }
+
+// shrinkFileAbove is shrinkFile for the bytes after the first keptBytes.
+func (b *ballast) shrinkFileAbove(releasedBytes, keptBytes int64) bool {
 	b.token <- struct{}{}
 	defer func() { <-b.token }()
 	sizeBytes := b.measureBytes()
-	if sizeBytes == 0 {
+	if sizeBytes <= keptBytes {
 		return false
 	}
-	err := truncateDurably(b.fs, b.path, max(sizeBytes-RoundUpToBlock(releasedBytes), 0))
+	err := truncateDurably(b.fs, b.path, max(sizeBytes-RoundUpToBlock(releasedBytes), keptBytes))
 	if errors.Is(err, errors.ErrUnsupported) {
 		err = b.fs.Remove(b.path)
 	}
@@ -148,23 +145,16 @@ func (a *Account) getBallastBytes() int64 {
 	return computeBallastBytes(a.getLimitsLocked())
 }
 
-func (a *Account) getStartBallastBytes() int64 { return a.getBallastBytes() / 4 }
-
-// RestoreStartBallast takes back the room that a start needed only for a moment, before another program does.
-// The writes under the overlay can release it again.
-func (v *Volume) RestoreStartBallast() {
-	a := v.space
-	currentBytes := a.startBallast.measureBytes()
-	if sizeBytes := min(a.getStartBallastBytes(), currentBytes+a.measureFreeBytes()-restoreMarginBytes); v.overlay.isActive.Load() && sizeBytes > currentBytes {
-		a.startBallast.growFile(sizeBytes)
+// fillBallast extends b towards sizeBytes, and leaves marginBytes free.
+func (a *Account) fillBallast(b *ballast, sizeBytes, marginBytes int64) {
+	currentBytes := b.measureBytes()
+	if sizeBytes = min(sizeBytes, currentBytes+a.measureFreeBytes()-marginBytes) &^ (BlockBytes - 1); sizeBytes > currentBytes {
+		b.growFile(sizeBytes)
 	}
 }
 
-// fillStartBallast creates the start ballast if it is missing or nearly spent.
-func (a *Account) fillStartBallast() {
-	sizeBytes := a.getStartBallastBytes()
-	if a.startBallast.measureBytes() < min(sizeBytes, maxWrittenBallastBytes) {
-		a.startBallast.shrinkFile(sizeBytes)
-	}
-	a.startBallast.createFile(sizeBytes)
+// lockFilling keeps other goroutines from extending the ballasts.
+func (a *Account) lockFilling() (unlock func()) {
+	a.fillToken <- struct{}{}
+	return func() { <-a.fillToken }
 }

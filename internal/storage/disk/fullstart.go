@@ -22,11 +22,16 @@ const (
 	// persistMarginBytes stays free for the WAL while the overlay moves to the disk.
 	persistMarginBytes   = 16 << 10
 	persistRetryInterval = time.Second
+	// startSpaceTimeout lets the file system finish its deferred freeing of blocks.
+	startSpaceTimeout = 5 * time.Second
 )
 
 // OpenMainStore calls open, which opens the main store in directory on MainStoreFS. If the
 // disk may lack room for the flush of its WALs, new tables stay in memory until there is room.
+// Until FinishStart, a write that gets no space fails after startSpaceTimeout.
 func (v *Volume) OpenMainStore(directory string, open func() error) error {
+	v.space.isStarting.Store(true)
+	v.space.startBallast.keptBytes.Store(0)
 	if err := v.prepareFullStart(directory); err != nil {
 		return fmt.Errorf("prepare %s for a start on a full disk: %w", directory, err)
 	}
@@ -35,8 +40,6 @@ func (v *Volume) OpenMainStore(directory string, open func() error) error {
 	}
 	if v.overlay.isActive.Load() {
 		v.goroutines.Go(v.persistOverlay)
-	} else {
-		v.space.fillStartBallast()
 	}
 	return nil
 }
@@ -136,39 +139,51 @@ func truncateDurably(fs vfs.FS, path string, sizeBytes int64) error {
 }
 
 // persistOverlay waits until truncation has freed enough space or shrunk the tables.
-// It may spend the ballast, because the removal of the replayed WALs returns the space.
 func (v *Volume) persistOverlay() {
 	for isRunning := true; isRunning; isRunning = wakeup.Sleep(v.ctx, persistRetryInterval) {
-		missingBytes := v.overlay.getRequiredBytes() + persistMarginBytes - v.space.measureFreeBytes()
-		// Without the overlay, commits have no other reserve than the ballast, so there must be room for all of it.
-		hasRoomForBallast := v.space.ballast.measureBytes()+v.overlay.measureDeferredBytes()-missingBytes >= v.space.getBallastBytes()
-		if !hasRoomForBallast || measureInodes(v.config.FS, v.config.Directory).freeCount < v.overlay.countFiles()+openInodeCount || !v.releaseBallast(missingBytes) {
-			continue
-		}
-		switch err := v.overlay.persistFiles(); {
-		case err == nil:
+		switch err := v.persistOverlayIfItFits(); {
+		case !v.overlay.isActive.Load():
 			v.config.Logger.Info("the main store's tables are on the disk again")
-			v.space.ballast.createFile(v.space.getBallastBytes())
-			v.space.fillStartBallast()
 			v.space.RequestPoll()
 			return
 		case errors.Is(err, errOverlayUndecided):
 			v.config.OnFatal(err)
 			return
-		default:
+		case err != nil:
 			v.config.Logger.Warn("cannot move the main store's tables to the disk yet", "error", err)
 		}
 	}
 }
 
+// persistOverlayIfItFits may spend the ballasts, because the removal of the replayed WALs returns the space.
+func (v *Volume) persistOverlayIfItFits() error {
+	defer v.space.lockFilling()()
+	missingBytes := v.overlay.getRequiredBytes() + persistMarginBytes - v.space.measureFreeBytes()
+	// Without the overlay, flushes need the ballast, so there must be room for all of it.
+	hasRoomForBallast := v.space.ballast.measureBytes()+v.overlay.measureDeferredBytes()-missingBytes >= v.space.getBallastBytes()
+	if !hasRoomForBallast || measureInodes(v.config.FS, v.config.Directory).freeCount < v.overlay.countFiles()+openInodeCount || !v.releaseBallast(missingBytes) {
+		return nil
+	}
+	defer v.space.fillBallastsLocked(restoreMarginBytes)
+	if err := v.overlay.persistFiles(); err != nil {
+		return err
+	}
+	v.space.ballast.createFile(v.space.getBallastBytes())
+	return nil
+}
+
 // releaseBallast frees missingBytes, or nothing if the ballasts do not hold that much.
 func (v *Volume) releaseBallast(missingBytes int64) bool {
-	ballastBytes := v.space.ballast.measureBytes()
-	if missingBytes > ballastBytes+v.space.startBallast.measureBytes() {
+	a := v.space
+	ballastBytes, rewriteBytes := a.ballast.measureBytes(), a.rewriteBallast.measureBytes()
+	if missingBytes > ballastBytes+rewriteBytes+a.startBallast.measureSpareBytes() {
 		return false
 	}
 	if missingBytes > 0 {
-		v.space.ballast.removeFile()
+		a.ballast.removeFile()
 	}
-	return missingBytes <= ballastBytes || v.space.startBallast.shrinkFile(missingBytes-ballastBytes)
+	if missingBytes -= ballastBytes; missingBytes > 0 {
+		a.rewriteBallast.shrinkFile(missingBytes)
+	}
+	return missingBytes <= rewriteBytes || a.startBallast.releaseSpareBytes(missingBytes-rewriteBytes)
 }

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -39,6 +40,8 @@ const (
 	maxRemovalPause    = 5 * time.Millisecond
 	// diskFullRetryInterval also keeps Pebble's retry of a failed flush from spinning.
 	diskFullRetryInterval = 250 * time.Millisecond
+	// The releases for one write double up to maxCommitStepBytes, because XFS needs room for a whole transaction.
+	maxCommitStepBytes = 64 << 10
 )
 
 // MainStoreFS returns the file system for Pebble. It schedules the write-back
@@ -108,6 +111,9 @@ func (m *mainStoreFS) Remove(path string) error {
 			time.Sleep(min(removalPauseFactor*time.Since(startTime), maxRemovalPause))
 		}
 	}
+	if isSegment(m, path) && m.volume.GetSpaceLevel() >= SpaceExhausted {
+		defer m.volume.space.restoreBallasts()
+	}
 	return m.FS.Remove(path)
 }
 
@@ -128,18 +134,22 @@ func isSegment(fs vfs.FS, path string) bool {
 // node resumes by itself. A table fails at once instead, so that its owner deletes
 // it. The pause precedes the next attempt, when it holds no blocks that others need (I15).
 func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation func() error) error {
-	for {
+	for stepBytes, waitDuration := int64(startBallastStepBytes), time.Duration(0); ; {
 		err := operation()
 		switch {
 		case err == nil:
 			return nil
-		case IsFull(err) && m.releaseSpace(category):
+		case IsFull(err) && m.releaseSpace(category, stepBytes):
+			stepBytes = min(2*stepBytes, maxCommitStepBytes)
 		case isTableCategory(category):
 			m.failedCategories.Store(category, true)
 			return err
 		case !IsFull(err):
 			return err
+		case waitDuration >= startSpaceTimeout && m.volume.space.isStarting.Load():
+			return fmt.Errorf("the volume of %s is full and its ballast files are spent; free some space outside that directory: %w", m.volume.config.Directory, err)
 		default:
+			waitDuration += diskFullRetryInterval
 			time.Sleep(diskFullRetryInterval)
 			if m.volume.isStopping.Load() || m.volume.ctx.Err() != nil {
 				return err
@@ -149,7 +159,8 @@ func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation f
 }
 
 // releaseSpace spends some of the ballasts that a write of category may use, and reports whether there was any.
-func (m *mainStoreFS) releaseSpace(category vfs.DiskWriteCategory) bool {
+// A commit releases only stepBytes, because another program may take what it does not use.
+func (m *mainStoreFS) releaseSpace(category vfs.DiskWriteCategory, stepBytes int64) bool {
 	space := m.volume.space
 	switch category {
 	case compactionCategory:
@@ -158,14 +169,11 @@ func (m *mainStoreFS) releaseSpace(category vfs.DiskWriteCategory) bool {
 		// A backlog of flushes stalls Pebble, and with it the checkpoints that free segments.
 		return space.handleDiskFull() || space.compactionBallast.releaseStep() || (m.volume.hasFlushBacklog.Load() && space.releaseRewriteStep())
 	case SurvivorCategory:
-		return space.handleDiskFull() || space.releaseRewriteStep() || m.releaseStartStep()
+		return space.handleDiskFull() || space.releaseRewriteStep()
 	default:
-		return space.handleDiskFull() || m.releaseStartStep() || space.releaseRewriteStep() || space.compactionBallast.releaseStep()
+		return space.handleDiskFull() || space.startBallast.releaseSpareBytes(stepBytes) ||
+			space.rewriteBallast.shrinkFile(stepBytes) || space.compactionBallast.shrinkFile(stepBytes)
 	}
-}
-
-func (m *mainStoreFS) releaseStartStep() bool {
-	return m.volume.overlay.isActive.Load() && m.volume.space.startBallast.shrinkFile(startBallastStepBytes)
 }
 
 // mainStoreFile is a file that Pebble writes sequentially.
@@ -177,6 +185,8 @@ type mainStoreFile struct {
 	sizeBytes, dirtyBytes int64
 	// startWALBytes is fs.walBytes at a table's first write.
 	startWALBytes int64
+	// borrowedBytes is the size of the rewrite ballast that the file overwrites, or 0.
+	borrowedBytes int64
 }
 
 func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
@@ -185,6 +195,9 @@ func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
 		writtenCount += count
 		return err
 	})
+	if IsFull(err) && f.sizeBytes+int64(len(data)) <= f.borrowedBytes {
+		f.fs.volume.space.hasFailedOverwrite.Store(true)
+	}
 	f.fs.volume.space.recordMainStoreWrite(int64(writtenCount))
 	if f.category == walCategory {
 		f.fs.walBytes.Add(int64(writtenCount))

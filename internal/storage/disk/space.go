@@ -111,10 +111,16 @@ type Account struct {
 	logger         *slog.Logger
 	pollSignal     chan struct{}
 	ballast        ballast
-	startBallast   ballast
+	startBallast   startBallast
 	rewriteBallast ballast
 
 	compactionBallast compactionBallast
+	// fillToken is a channel because it is held across I/O.
+	fillToken chan struct{}
+	// isStarting is set from OpenMainStore until FinishStart.
+	isStarting atomic.Bool
+	// hasFailedOverwrite means that an overwrite of the rewrite ballast has needed free space since the level was SpaceOK.
+	hasFailedOverwrite atomic.Bool
 
 	level atomic.Uint32
 	// bytesUntilPoll is how much more the main store may write before the file system is polled early.
@@ -147,10 +153,11 @@ func newAccount(fs vfs.FS, directory string, maxDiskBytes int64, logger *slog.Lo
 		fs: fs, directory: directory, maxDiskBytes: min(maxDiskBytes, unlimitedBytes), logger: logger,
 		pollSignal:     make(chan struct{}, 1),
 		ballast:        newBallast(fs, fs.PathJoin(directory, ballastFileName), logger),
-		startBallast:   newBallast(fs, fs.PathJoin(directory, startBallastFileName), logger),
+		fillToken:      make(chan struct{}, 1),
 		rewriteBallast: newBallast(fs, fs.PathJoin(directory, rewriteBallastFileName), logger),
 		diskFreeBytes:  unlimitedBytes, diskTotalBytes: unlimitedBytes, inodes: inodeUsage{unlimitedInodes, unlimitedInodes},
 	}
+	a.startBallast.ballast = newBallast(fs, fs.PathJoin(directory, startBallastFileName), logger)
 	a.compactionBallast.ballast = newBallast(fs, fs.PathJoin(directory, compactionBallastFileName), logger)
 	a.bytesUntilPoll.Store(unlimitedBytes)
 	a.pollFileSystem()
@@ -290,9 +297,17 @@ func (a *Account) runPoller(ctx context.Context, overlay *overlayFS, canUseForma
 		case <-ctx.Done():
 			return
 		}
-		// While tables wait in memory, they need every free block.
+		if !a.isStarting.Load() {
+			_, stepBytes := a.getRewriteBallastBytes()
+			unlock := a.lockFilling()
+			a.fillBallastsLocked(2 * max(stepBytes, compactionBallastStepBytes))
+			unlock()
+		}
+		if SpaceLevel(a.level.Load()) == SpaceOK {
+			a.hasFailedOverwrite.Store(false)
+		}
+		// Tables that wait in memory need the free blocks, and their compactions need none.
 		if !overlay.isActive.Load() {
-			a.fillRewriteBallast()
 			a.resizeCompactionBallast()
 			if canUseFormat4 != nil && canUseFormat4() {
 				a.fillInodeBallast()

@@ -1,14 +1,12 @@
 package logstore
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/faultfs"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // I15: each rewrite needs the space that the previous one has freed.
@@ -26,10 +24,6 @@ func TestSharedSegmentsAreFreedWhileAnotherProgramTakesAllFreeSpace(t *testing.T
 			require.NoError(t, n.fs.SetFaults(faultfs.Faults{FreeBytes: new(int64(0)), Rules: []faultfs.Rule{slowCreate}}))
 			time.Sleep(20 * time.Millisecond)
 		}
-		var violation error
-		if remainingBytes := n.store.segments.GetSizeBytes(); remainingBytes > sizeBytes*3/5 {
-			violation = fmt.Errorf("%d of %d bytes remain 60 s after half of them were truncated", remainingBytes, sizeBytes)
-		}
-		knownbug.ExpectFailure(t, "A program that keeps taking all free space can stop the freeing of shared segments", violation)
+		require.LessOrEqual(t, n.store.segments.GetSizeBytes(), sizeBytes*3/5, "60 s after half of the bytes were truncated")
 	})
 }

@@ -42,9 +42,13 @@ func getOpenFileCount() int {
 
 func (s *Store) openSegments(directory string) (err error) {
 	segmentBytes := disk.GetSegmentBytes(cmp.Or(s.config.MaxDiskBytes, math.MaxInt64))
+	var ballast segmentlog.Ballast
+	if volume := s.getVolume(); volume != nil {
+		ballast = volume
+	}
 	s.segments, err = segmentlog.Open(segmentlog.Config{
-		MaxOpenFileCount: getOpenFileCount(),
-		FS:               s.config.FS, Directory: directory, DB: s.db, SegmentBytes: segmentBytes, Logger: s.config.Logger,
+		MaxOpenFileCount: getOpenFileCount(), Ballast: ballast,
+		FS: s.config.FS, Directory: directory, DB: s.db, SegmentBytes: segmentBytes, Logger: s.config.Logger,
 		CheckpointEntryCount: int(s.config.Memory.GetShareBytes(memory.MainStore) / layerEntryBytes),
 		ReadOnly:             s.config.ReadOnly, DisableMaintenance: s.config.DisableMaintenance,
 		GetFailure: s.getFailure, Fail: func(err error) { _ = s.fail(markDamage(err)) },

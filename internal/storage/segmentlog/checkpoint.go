@@ -169,8 +169,10 @@ func (l *Log) removeSegment(s *segment) error {
 	if l.repairWriter != nil && l.repairWriter.segment == s {
 		_ = l.closeRepairWriter() // None of its data is needed.
 	}
-	if err := l.config.FS.Remove(s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if l.config.Ballast == nil || s.hasDamage.Load() || !l.config.Ballast.ReplaceRewriteBallast(s.path) {
+		if err := l.config.FS.Remove(s.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

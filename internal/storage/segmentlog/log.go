@@ -74,6 +74,8 @@ type Config struct {
 	CanWriteTailFile func() bool
 	// GetSpace must not block.
 	GetSpace func() Space
+	// Ballast may be nil.
+	Ballast Ballast
 	// ScheduleRead runs read, a read of the disk for a rewrite, when the disk has room for it.
 	ScheduleRead func(ctx context.Context, sizeBytes int64, read func() error) error
 	// OnRowsDropped receives the size of the deleted rows, which stay in the DB until a compaction.

@@ -26,6 +26,7 @@ type maintenanceState struct {
 	obsolete          []*segment
 	// pinned holds the victims and the new segment while a rewrite copies. They do not become obsolete.
 	pinned []*segment
+	loans  []ballastLoan
 	// The round's fields hold the time, the tail's sequence and startedCount at the last round.
 	roundTime         time.Time
 	roundSequence     uint64
@@ -102,7 +103,7 @@ func (l *Log) runMaintenanceStep(ctx context.Context, isForced bool) (hasRewritt
 		return false, err
 	}
 	// A segment that cannot be removed must not stop the rewrites.
-	freeErr := l.freeSegments(policy.recycledCount)
+	freeErr := errors.Join(l.freeSegments(policy.recycledCount), l.returnBallast(ctx))
 	if len(l.maintenance.sort.groups) > 0 && !policy.IsShort {
 		return true, l.continueSort(ctx)
 	}

@@ -164,7 +164,7 @@ func (l *Log) openRepairWriter() (_ *segmentWriter, err error) {
 	if err := l.closeRepairWriter(); err != nil {
 		return nil, err
 	}
-	l.repairWriter, err = l.createSegment(true)
+	l.repairWriter, err = l.createSegment(repairSegment)
 	return l.repairWriter, err
 }
 

@@ -86,6 +86,6 @@ func (l *Log) runSegmentPlan(ctx context.Context, plan *segmentPlan, replace fun
 				return err
 			}
 		}
-		return l.freeSegments(0)
+		return cmp.Or(l.freeSegments(0), l.returnBallast(ctx))
 	})
 }

@@ -90,7 +90,7 @@ func (l *Log) newRewrite(victims []*segment) *rewrite {
 // moveRows copies the entries of r.rows to a new segment.
 func (r *rewrite) moveRows(ctx context.Context, victims []*segment) (err error) {
 	l := r.log
-	if r.writer, err = l.createSegment(true); err != nil {
+	if r.writer, err = l.createSegment(rewriteSegment); err != nil {
 		return err
 	}
 	err = r.copyBesideCheckpoints(ctx, victims)
@@ -99,13 +99,18 @@ func (r *rewrite) moveRows(ctx context.Context, victims []*segment) (err error) 
 		// On a full disk, a checkpoint may need the space.
 		return fmt.Errorf("write %s: %w", r.writer.segment.path, errors.Join(err, l.removeSegment(r.writer.segment)))
 	}
-	return r.saveRows()
+	if err := r.saveRows(); err != nil {
+		return err
+	}
+	return l.recordLoan(r.writer, victims)
 }
 
-func (l *Log) recordSize(w *segmentWriter) {
+func (l *Log) recordSize(w *segmentWriter) { l.setSize(w.segment, w.offset) }
+
+func (l *Log) setSize(s *segment, sizeBytes int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	w.segment.sizeBytes = w.offset
+	s.sizeBytes = sizeBytes
 }
 
 // findGroups widens each group's range to the indexes that s holds before its first invalid frame.

@@ -80,9 +80,19 @@ type segmentWriter struct {
 	offset, allocatedBytes int64
 }
 
+// segmentKind says what a new segment receives.
+type segmentKind int
+
+const (
+	commitSegment segmentKind = iota
+	repairSegment
+	rewriteSegment
+)
+
 // createSegment returns once the segment's name is durable. A segment of commits
 // reuses a recycled segment if there is one, because the sync of an overwrite changes no metadata.
-func (l *Log) createSegment(hasSurvivors bool) (_ *segmentWriter, err error) {
+func (l *Log) createSegment(kind segmentKind) (_ *segmentWriter, err error) {
+	hasSurvivors := kind != commitSegment
 	l.mutex.Lock()
 	s, recycledSegment := l.newSegment(l.nextNumber, hasSurvivors), (*segment)(nil)
 	l.nextNumber++
@@ -97,7 +107,11 @@ func (l *Log) createSegment(hasSurvivors bool) (_ *segmentWriter, err error) {
 	l.segments[s.number] = s
 	w := &segmentWriter{segment: s, seed: computeSeed(l.salt, s.number), allocatedBytes: s.sizeBytes}
 	l.mutex.Unlock()
+	if kind == rewriteSegment && l.config.Ballast != nil {
+		w.file, w.allocatedBytes = l.config.Ballast.BorrowRewriteBallast(s.path)
+	}
 	switch {
+	case w.file != nil:
 	case hasSurvivors:
 		w.file, err = l.config.FS.Create(s.path, disk.SurvivorCategory)
 	case recycledSegment != nil:
@@ -135,7 +149,7 @@ func (l *Log) writeFrame(frame *Frame, sequence uint64) (offset int64, err error
 		}
 	}
 	if l.writer == nil {
-		if l.writer, err = l.createSegment(false); err != nil {
+		if l.writer, err = l.createSegment(commitSegment); err != nil {
 			return 0, err
 		}
 	}

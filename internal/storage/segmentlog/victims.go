@@ -99,6 +99,9 @@ func (l *Log) selectVictims(p policy) (victims []*segment) {
 		if (isNeeded || isMerged) && copiedBytes+s.liveBytes <= roomBytes && (len(victims) < maxVictimCount || isMerged) {
 			if len(victims) == 0 {
 				roomBytes = min(roomBytes*3/4, l.config.SegmentBytes)
+				if p.AvailableBytes < l.config.SegmentBytes && p.ReserveBytes < 4*l.config.SegmentBytes && l.config.Ballast != nil {
+					roomBytes = min(roomBytes, s.sizeBytes*3/4) // returnBallast must fit the copy into the file of one victim.
+				}
 			}
 			victims, copiedBytes = append(victims, s.segment), copiedBytes+s.liveBytes
 			garbageBytes, agedBytes = garbageBytes-(s.sizeBytes-s.liveBytes), agedBytes-s.agedGarbageBytes
