@@ -319,3 +319,51 @@ func TestRewriteAfterAStartOnAFullDiskLeavesTheStartBallast(t *testing.T) {
 		require.True(t, hasStartBallast(), "rewrites have spent all of ballast.start")
 	}, withSmallMemTables)
 }
+
+func TestCommitsLeaveAReserveToTheNextStart(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.createGroup()
+		n := c.nodes[2]
+		time.Sleep(2 * time.Second) // The node creates its ballasts.
+		for index := range 3 {
+			n.crashNode()
+			n.startWithFreeBytes(0)
+			// These bytes stand for commits.
+			file, err := n.files.MainStoreFS().Create(fmt.Sprint(n.options.Directory, "/commits", index), disk.SlotCategory)
+			require.NoError(t, err)
+			n.files.StopWaitingForSpace()
+			for err == nil {
+				_, err = file.Write(make([]byte, 16))
+			}
+			require.True(t, disk.IsFull(err), "error: %v", err)
+			require.NoError(t, file.Close())
+		}
+		n.crashNode()
+		n.startWithFreeBytes(0)
+		n.setFaults(faultfs.Faults{})
+	}, withSmallMemTables)
+}
+
+func TestStartWithoutAnySpaceFailsAndKeepsTheStore(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		g.appendRecords([]byte("record"))
+		g.requireRecordsOnAll(0, []byte("record"))
+		storeID, config := n.StoreID(), n.config
+		n.crashNode()
+		for _, name := range []string{"start", "rewrite", "compaction"} {
+			require.NoError(t, n.baseFS.RemoveAll(n.options.Directory+"/ballast."+name))
+		}
+		faults := faultfs.New(n.baseFS, 1)
+		// Another program takes the blocks that the start frees.
+		rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: disk.SegmentPrefix + "*", Error: faultfs.ENOSPC}
+		require.NoError(t, faults.SetFaults(faultfs.Faults{FreeBytes: new(int64(0)), Rules: []faultfs.Rule{rule}}))
+		defer time.AfterFunc(waitTimeout, func() { _ = faults.PowerLoss() }).Stop()
+		config.FS = faults
+		_, err := Open(config)
+		require.ErrorContains(t, err, "free some space")
+		n.start()
+		require.Equal(t, storeID, n.StoreID())
+		g.requireRecords(n, 0, []byte("record"))
+	}, withSmallMemTables)
+}

@@ -89,7 +89,7 @@ func (n *testNode) takeAllBlocks() {
 
 // XFS needs free blocks to create an empty file, and Btrfs to overwrite one.
 func TestRepeatedStartsOnAVolumeThatAnotherProgramKeepsFull(t *testing.T) {
-	for _, fileSystem := range []string{"xfs", "btrfs"} {
+	for _, fileSystem := range []string{"ext4", "xfs", "btrfs"} {
 		t.Run(fileSystem, func(t *testing.T) {
 			t.Parallel()
 			volume := devtest.MountVolume(t, fileSystem)

@@ -1,9 +1,13 @@
 package logstore
 
 import (
+	"maps"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/faultfs"
@@ -25,5 +29,105 @@ func TestSharedSegmentsAreFreedWhileAnotherProgramTakesAllFreeSpace(t *testing.T
 			time.Sleep(20 * time.Millisecond)
 		}
 		require.LessOrEqual(t, n.store.segments.GetSizeBytes(), sizeBytes*3/5, "60 s after half of the bytes were truncated")
+	})
+}
+
+const rewriteBallastPath = dataDirectory + "/ballast.rewrite"
+
+// truncateHalfOnFullDisk returns the size of the segments before the truncation.
+func (n *testNode) truncateHalfOnFullDisk(commitCount int) (sizeBytes int64) {
+	n.appendInterleaved(commitCount, 100_000)
+	sizeBytes = n.store.segments.GetSizeBytes()
+	n.files.SetMainStoreBytes(sizeBytes)
+	time.Sleep(2 * time.Second) // The ballast grows.
+	n.truncateAll(2)
+	n.runCommand("commit")
+	n.fillDisk(0)
+	return sizeBytes
+}
+
+func (n *testNode) measureRewriteBallast() int64 {
+	info, err := n.fs.Stat(rewriteBallastPath)
+	require.NoError(n.t, err)
+	return info.Size()
+}
+
+// Each write of a copy is slower than the other program, so it gets no block that was ever free.
+func TestRewritesKeepTheWholeBallastFromAnotherProgram(t *testing.T) {
+	runOnSegments(t, func(t *testing.T, n *testNode) {
+		sizeBytes := n.truncateHalfOnFullDisk(22)
+		expectedBytes := n.measureRewriteBallast()
+		rules := []faultfs.Rule{
+			{Operations: []faultfs.Operation{faultfs.OperationWrite}, PathPattern: "*.data", Delay: 30 * time.Millisecond},
+			{Operations: []faultfs.Operation{faultfs.OperationPreallocate}, PathPattern: "ballast.rewrite", Delay: 30 * time.Millisecond},
+		}
+		for range 1500 {
+			require.NoError(t, n.fs.SetFaults(faultfs.Faults{FreeBytes: new(int64(0)), Rules: rules}))
+			time.Sleep(20 * time.Millisecond)
+		}
+		require.LessOrEqual(t, n.store.segments.GetSizeBytes(), sizeBytes*3/5)
+		require.Equal(t, expectedBytes, n.measureRewriteBallast())
+		n.requireConsistent()
+	})
+}
+
+// On a file system that copies on write, an overwrite of the ballast needs free space.
+func TestRewriteReleasesTheBallastAfterAFailedOverwrite(t *testing.T) {
+	runOnSegments(t, func(t *testing.T, n *testNode) {
+		sizeBytes := n.truncateHalfOnFullDisk(22)
+		rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationWrite}, PathPattern: "*.data", Count: 1, Error: faultfs.ENOSPC}
+		require.NoError(t, n.fs.SetFaults(faultfs.Faults{FreeBytes: new(int64(0)), Rules: []faultfs.Rule{rule}}))
+		n.fs.StartTrace()
+		time.Sleep(30 * time.Second)
+		overwriteCount := 0
+		for _, event := range n.fs.TakeTrace() {
+			if event.Operation == faultfs.OperationRename && event.Path == rewriteBallastPath {
+				overwriteCount++
+			}
+		}
+		require.Equal(t, 1, overwriteCount)
+		require.LessOrEqual(t, n.store.segments.GetSizeBytes(), sizeBytes*3/5)
+		n.requireConsistent()
+	})
+}
+
+func TestPowerLossWhileRewritesReuseTheBallast(t *testing.T) {
+	skipEnumerationInRaceBuild(t)
+	runOnSegments(t, func(t *testing.T, n *testNode) {
+		n.truncateHalfOnFullDisk(6)
+		var mutex sync.Mutex
+		var images []vfs.FS
+		renameCount := 0
+		n.fs.SetObserver(func(event faultfs.Event) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if event.Operation == faultfs.OperationRename {
+				renameCount++
+			}
+			if strings.Contains(string(event.Operation), "sync") || event.Operation == faultfs.OperationRename || event.Operation == faultfs.OperationTruncate {
+				for range 3 {
+					image, err := n.fs.CrashImage(uint64(len(images)))
+					require.NoError(t, err)
+					images = append(images, image)
+				}
+			}
+		})
+		time.Sleep(5 * time.Second)
+		n.fs.SetObserver(nil)
+		require.GreaterOrEqual(t, renameCount, 4, "no second rewrite has returned the ballast")
+		for _, image := range images {
+			restarted := newTestNode(t, image, 1)
+			restarted.models = maps.Clone(n.models)
+			// A segment that shared its inode with the ballast would lose its entries here.
+			file, err := image.OpenReadWrite(rewriteBallastPath, vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = file.WriteAt(make([]byte, 1<<20), 0)
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
+			restarted.fillDisk(0)
+			restarted.open()
+			restarted.requireConsistent()
+			restarted.close()
+		}
 	})
 }

@@ -9,7 +9,7 @@ import (
 
 // Another program can take each block that a full disk gets back, so a rewrite then frees only garbage (I15).
 // It overwrites the ballast's file, and its victim becomes the ballast. If the victim is the shorter file, a second
-// rewrite exchanges the two again. The stale bytes of either file have the checksum seed of another segment.
+// rewrite exchanges the two again. No row locates the stale bytes of either file.
 //
 // The functions of this file require maintenanceToken.
 
