@@ -344,6 +344,7 @@ func TestCommitsLeaveAReserveToTheNextStart(t *testing.T) {
 	}, withSmallMemTables)
 }
 
+// The rule stands for another program that takes the blocks which the start has freed.
 func TestStartWithoutAnySpaceFailsAndKeepsTheStore(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]
@@ -355,12 +356,14 @@ func TestStartWithoutAnySpaceFailsAndKeepsTheStore(t *testing.T) {
 			require.NoError(t, n.baseFS.RemoveAll(n.options.Directory+"/ballast."+name))
 		}
 		faults := faultfs.New(n.baseFS, 1)
-		// Another program takes the blocks that the start frees.
 		rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: disk.SegmentPrefix + "*", Error: faultfs.ENOSPC}
 		require.NoError(t, faults.SetFaults(faultfs.Faults{FreeBytes: new(int64(0)), Rules: []faultfs.Rule{rule}}))
-		defer time.AfterFunc(waitTimeout, func() { _ = faults.PowerLoss() }).Stop()
+		defer time.AfterFunc(waitTimeout, func() { _ = faults.SetFaults(faultfs.Faults{}) }).Stop()
 		config.FS = faults
-		_, err := Open(config)
+		started, err := Open(config)
+		if err == nil {
+			require.NoError(t, started.Close())
+		}
 		require.ErrorContains(t, err, "free some space")
 		n.start()
 		require.Equal(t, storeID, n.StoreID())

@@ -26,6 +26,9 @@ const (
 	startSpaceTimeout = 5 * time.Second
 )
 
+// ErrNoSpaceToStart ends a start whose write has waited for startSpaceTimeout.
+var ErrNoSpaceToStart = errors.New("the volume is full and the ballast files are spent; free some space outside the data directory")
+
 // OpenMainStore calls open, which opens the main store in directory on MainStoreFS. If the
 // disk may lack room for the flush of its WALs, new tables stay in memory until there is room.
 // Until FinishStart, a write that gets no space fails after startSpaceTimeout.

@@ -3,6 +3,7 @@ package disk
 import (
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,4 +55,22 @@ func TestStartOnFullDiskLeavesAFlippedBitOfTheLastWALToPebble(t *testing.T) {
 	endBytes, err := findEndOfRecords(logs[len(logs)-1], int64(len(content)))
 	require.NoError(t, err)
 	require.EqualValues(t, len(content), endBytes)
+}
+
+// Another program can fill the disk after OpenMainStore has found room for the tables.
+func TestFlushOfAStartUsesTheStartBallastAndThenFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newBallastFixture(t)
+		require.NoError(t, f.faults.Remove(f.space.ballast.path))
+		require.ErrorIs(t, f.OpenMainStore("/node/db", func() error {
+			f.setFreeBytes(0)
+			table, err := f.MainStoreFS().Create("/node/1.sst", flushCategory)
+			require.NoError(t, err)
+			defer table.Close()
+			_, err = table.Write(make([]byte, BlockBytes))
+			require.NoError(t, err)
+			_, err = table.Write(make([]byte, mebibyte))
+			return err
+		}), ErrNoSpaceToStart)
+	})
 }

@@ -134,6 +134,9 @@ func isSegment(fs vfs.FS, path string) bool {
 // node resumes by itself. A table fails at once instead, so that its owner deletes
 // it. The pause precedes the next attempt, when it holds no blocks that others need (I15).
 func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation func() error) error {
+	if category == flushCategory && m.volume.space.isStarting.Load() {
+		category = walCategory // The start waits for this flush, which Pebble would repeat without a limit.
+	}
 	for stepBytes, waitDuration := int64(startBallastStepBytes), time.Duration(0); ; {
 		err := operation()
 		switch {
@@ -147,7 +150,7 @@ func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation f
 		case !IsFull(err):
 			return err
 		case waitDuration >= startSpaceTimeout && m.volume.space.isStarting.Load():
-			return fmt.Errorf("the volume of %s is full and its ballast files are spent; free some space outside that directory: %w", m.volume.config.Directory, err)
+			return fmt.Errorf("%w: %w", ErrNoSpaceToStart, err)
 		default:
 			waitDuration += diskFullRetryInterval
 			time.Sleep(diskFullRetryInterval)

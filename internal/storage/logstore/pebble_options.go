@@ -1,12 +1,14 @@
 package logstore
 
 import (
+	"errors"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 const (
@@ -60,6 +62,8 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 func (s *Store) handleBackgroundError(err error) {
 	if pebble.IsCorruptionError(err) {
 		_ = s.fail(markDamage(err))
+	} else if errors.Is(err, disk.ErrNoSpaceToStart) {
+		s.failPebble(err)
 	} else if message := err.Error(); s.lastBackgroundError.Swap(message) != message {
 		s.config.Logger.Warn("a background task of Pebble failed", "error", err)
 	}

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"log/slog"
 	"maps"
 	"strings"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -124,10 +126,35 @@ func TestPowerLossWhileRewritesReuseTheBallast(t *testing.T) {
 			_, err = file.WriteAt(make([]byte, 1<<20), 0)
 			require.NoError(t, err)
 			require.NoError(t, file.Close())
-			restarted.fillDisk(0)
 			restarted.open()
 			restarted.requireConsistent()
 			restarted.close()
 		}
 	})
+}
+
+// spentVolumeFS is the file system of a start that has no space for a table.
+type spentVolumeFS struct{ vfs.FS }
+
+func (fs spentVolumeFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, ".sst") {
+		return nil, disk.ErrNoSpaceToStart
+	}
+	return fs.FS.Create(name, category)
+}
+
+func TestOpenDoesNotRepeatAFlushWithoutSpace(t *testing.T) {
+	config := Config{FS: vfs.NewMem(), Directory: dataDirectory, BootID: 1, Logger: slog.New(slog.DiscardHandler)}
+	store, err := Open(config)
+	require.NoError(t, err)
+	require.NoError(t, store.Close())
+	config.FS, config.BootID = spentVolumeFS{config.FS}, 2
+	result := make(chan error, 1)
+	go func() { _, err := Open(config); result <- err }()
+	select {
+	case err := <-result:
+		require.ErrorIs(t, err, disk.ErrNoSpaceToStart)
+	case <-time.After(testTimeout):
+		t.Fatalf("Open has not returned after %s", testTimeout)
+	}
 }
