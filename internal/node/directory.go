@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
@@ -71,7 +72,8 @@ func (n *Node) newPositionSaver() func() error {
 	var saved logstore.SyncPosition
 	stepCount := 0
 	return func() error {
-		if n.store.HasUnsavedPeerPositions() {
+		// With a low reserve, the positions wait for the next commit (I15).
+		if n.store.HasUnsavedPeerPositions() && n.files.GetSpaceLevel() < disk.SpaceReserveLow {
 			if err := n.writer.Commit(n.ctx, &logstore.Write{}); err != nil {
 				return err
 			}

@@ -5,36 +5,99 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
+
+func withTinyReserve(n *testNode) { n.options.MaxDiskBytes = 4 << 20 }
+
+// repeatFence returns the error of the first of maxCount fences that fails.
+func (g testGroup) repeatFence(maxCount int) (err error) {
+	for ; err == nil && maxCount > 0; maxCount-- {
+		err = g.executeAtLeader(&api.CommandRequest{Command: &api.CommandRequest_Fence{Fence: &api.Fence{}}})
+	}
+	return err
+}
+
+// executeAtLeader follows a change of the leader, as a client does.
+func (g testGroup) executeAtLeader(request *api.CommandRequest) error {
+	ctx, cancel := context.WithTimeout(g.t.Context(), 30*time.Second)
+	defer cancel()
+	request.GroupId = g.id
+	for index := 0; ; index++ {
+		_, err := g.nodes[index%len(g.nodes)].Execute(ctx, request)
+		if code := api.GetCode(err); ctx.Err() != nil || (code != api.Code_CODE_UNAVAILABLE && code != api.Code_CODE_NOT_LEADER) {
+			return err
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
 
 // I15: fences free nothing, so they must leave the reserve to a truncation.
 func TestTruncationCommitsAfterManyFencesAtZeroFreeBytes(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		const maxFenceCount = 20_000
 		g := c.createGroup()
 		g.appendRecords(generateData(1, 100_000))
-		leader := g.getLeader()
-		executeCommand := func(request *api.CommandRequest) error {
-			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-			defer cancel()
-			request.GroupId = g.id
-			_, err := leader.Execute(ctx, request)
-			return err
-		}
 		for _, n := range c.nodes {
 			n.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
 			defer n.setFaults(faultfs.Faults{})
 		}
-		for range maxFenceCount {
-			if executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Fence{Fence: &api.Fence{}}}) != nil {
-				break
-			}
+		fenceErr := g.repeatFence(20_000)
+		require.NoError(t, g.executeAtLeader(&api.CommandRequest{Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{BeforeOffset: 1}}}))
+		requireCode(t, api.Code_CODE_DISK_FULL, fenceErr)
+	}, withTinyReserve)
+}
+
+func TestOnlyCursorMovesThatFreeSpaceUseTheLastReserve(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.setRetention(&api.Retention{TruncateConsumed: true})
+		g.appendRecords(repeatRecord(100, 1000)...)
+		g.setCursor("slow", 0)
+		g.setCursor("fast", 50)
+		for _, n := range c.nodes {
+			n.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+			defer n.setFaults(faultfs.Faults{})
 		}
-		violation := executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{BeforeOffset: 1}}})
-		knownbug.ExpectFailure(t, "At zero free bytes, commands can spend the reserve that a truncation needs", violation)
-	}, func(n *testNode) { n.options.MaxDiskBytes = 4 << 20 })
+		requireCode(t, api.Code_CODE_DISK_FULL, g.repeatFence(20_000))
+		moveCursor := func(name string, offset uint64) error {
+			return g.executeAtLeader(&api.CommandRequest{Command: &api.CommandRequest_SetCursor{SetCursor: &api.SetCursor{Name: name, Offset: offset}}})
+		}
+		requireCode(t, api.Code_CODE_DISK_FULL, moveCursor("fast", 100))
+		requireCode(t, api.Code_CODE_DISK_FULL, moveCursor("new", 100))
+		requireCode(t, api.Code_CODE_DISK_FULL, moveCursor("slow", 1))
+		require.NoError(t, moveCursor("slow", 40))
+		waitUntil(t, "the consumed records are truncated", func() bool { return g.getFirstOffset() == 40 })
+		for _, n := range c.nodes {
+			n.setFaults(faultfs.Faults{})
+		}
+		waitUntil(t, "a fence is accepted", func() bool { return g.repeatFence(1) == nil })
+	}, withTinyReserve)
+}
+
+func TestFullFollowerTruncatesAfterManyFences(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower, record := c.createGroup(), c.nodes[2], generateData(1, 100_000)
+		g.appendRecords(record)
+		g.requireRecordsOnAll(0, record)
+		follower.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+		defer follower.setFaults(faultfs.Faults{})
+		require.NoError(t, g.repeatFence(1500))
+		// Each fence also changes the positions that the follower has seen from its peers.
+		for range 1000 {
+			require.NoError(t, g.repeatFence(1))
+			time.Sleep(200 * time.Millisecond)
+		}
+		require.Zero(t, follower.writer.GetStallDuration(), "a commit waits for space")
+		g.truncateBefore(1)
+		waitUntil(t, "the follower has truncated", func() bool {
+			summary, err := follower.GetReplica(t.Context(), g.id)
+			return err == nil && summary.FirstOffset == 1 && follower.writer.GetQueuedBytes() == 0
+		})
+	}, withTinyReserve)
 }

@@ -5,7 +5,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 )
 
-// Command is a request to change a group's state. Commands are accepted on a full disk.
+// Command is a request to change a group's state. Commands are accepted on a full disk, except as in checkReserve.
 type Command struct {
 	Target  Target
 	Request *api.CommandRequest
@@ -54,6 +54,10 @@ func (c *Command) sequence(s *sequencer, p *proposal) {
 	command, err := c.plan(s)
 	if command == nil {
 		s.answerWhenCommitted(p, err)
+		return
+	}
+	if err := s.checkReserve(command); err != nil {
+		s.finishProposal(p, err)
 		return
 	}
 	s.proposeCommand(p, command)

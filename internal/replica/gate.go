@@ -84,7 +84,7 @@ func (r *replica) countStorable(entries []*logstore.RaftEntry, usesReserve bool)
 			continue
 		}
 		body := decodeBody(entry)
-		if (isFull && len(body.Batches) > 0) || (body.Payload != nil && !r.log.HoldPayload(body.Payload)) {
+		if (isFull && (len(body.Batches) > 0 || r.defersCommand(body.Command))) || (body.Payload != nil && !r.log.HoldPayload(body.Payload)) {
 			return count
 		}
 	}

@@ -91,7 +91,7 @@ func (m *mainStoreFS) openFile(category vfs.DiskWriteCategory, open func() (vfs.
 
 // hasRoom reports whether a file may take blocks ahead of its writes. Under the overlay, the tables need them.
 func (m *mainStoreFS) hasRoom() bool {
-	return m.volume.GetSpaceLevel() != SpaceExhausted && !m.volume.overlay.isActive.Load()
+	return m.volume.GetSpaceLevel() < SpaceExhausted && !m.volume.overlay.isActive.Load()
 }
 
 func (m *mainStoreFS) Rename(oldName, newName string) error {

@@ -30,8 +30,10 @@ const (
 	SpaceImportsRefused
 	// SpaceWritesRefused also refuses small writes.
 	SpaceWritesRefused
-	// SpaceExhausted leaves room only for votes, truncation and deletion.
+	// SpaceExhausted leaves room only for votes and commands.
 	SpaceExhausted
+	// SpaceReserveLow leaves room only for votes and the commands that free space. Users see it as SpaceExhausted.
+	SpaceReserveLow
 )
 
 // String returns the level as NodeStatus.space spells it.
@@ -140,6 +142,8 @@ type Account struct {
 	pendingInodeCount, consumedInodeCount int64
 	// ballastBytes is the size of ballast and rewriteBallast at the last poll.
 	ballastBytes int64
+	// commitBallastBytes is the size of ballast and startBallast at the last poll or ENOSPC.
+	commitBallastBytes int64
 	// The size and time of the last refused reservation.
 	refusedBytes int64
 	refusalTime  time.Time
@@ -212,7 +216,14 @@ func (a *Account) updateAccount(change func()) {
 	defer a.mu.Unlock()
 	change()
 	quota, disk := a.getLimitsLocked()
-	a.level.Store(uint32(max(quota.getLevel(), disk.getLevel(), a.getInodeLimitLocked().getLevel())))
+	level := max(quota.getLevel(), disk.getLevel(), a.getInodeLimitLocked().getLevel())
+	// Any command may spend a quarter of the start ballast. The level then stays, so that the
+	// commands which a follower has deferred do not take the first bytes that a truncation frees.
+	staysLow := SpaceLevel(a.level.Load()) == SpaceReserveLow && disk.getLevel() == SpaceExhausted
+	if staysLow || max(a.diskFreeBytes, 0)+a.commitBallastBytes < a.computeStartBallastBytes(computeBallastBytes(quota, disk))*3/4 {
+		level = SpaceReserveLow
+	}
+	a.level.Store(uint32(level))
 }
 
 // Reserve reserves the space of a side file, or fails with ErrNoSpace. Catch-up may use more than an import.
@@ -340,9 +351,9 @@ func (a *Account) pollFileSystem() {
 		return
 	}
 	var quota, disk spaceLimit
-	ballastBytes := a.ballast.measureBytes() + a.rewriteBallast.measureBytes()
+	ballastBytes, rewriteBytes, startBytes := a.ballast.measureBytes(), a.rewriteBallast.measureBytes(), a.startBallast.measureBytes()
 	a.updateAccount(func() {
-		a.ballastBytes = ballastBytes
+		a.ballastBytes, a.commitBallastBytes = ballastBytes+rewriteBytes, ballastBytes+startBytes
 		a.diskTotalBytes = int64(min(usage.TotalBytes, unlimitedBytes))
 		a.diskFreeBytes = int64(min(usage.AvailBytes, unlimitedBytes)) - (a.consumedBytes - consumedBefore)
 		quota, disk = a.getLimitsLocked()
@@ -365,7 +376,9 @@ func (a *Account) RetryWithBallast(operation func() error) error {
 
 // handleDiskFull refuses writes until the next poll, and reports whether it freed space.
 func (a *Account) handleDiskFull() bool {
+	commitBallastBytes := a.ballast.measureBytes() + a.startBallast.measureBytes()
 	a.updateAccount(func() {
+		a.commitBallastBytes = commitBallastBytes
 		if a.diskTotalBytes != unlimitedBytes {
 			a.diskFreeBytes = 0
 		}

@@ -29,8 +29,8 @@ func (b *startBallast) releaseSpareBytes(releasedBytes int64) bool {
 	return b.shrinkFileAbove(releasedBytes, b.keptBytes.Load())
 }
 
-func (a *Account) getStartBallastBytes() int64 {
-	sizeBytes := a.getBallastBytes() / 2
+func (a *Account) computeStartBallastBytes(ballastBytes int64) int64 {
+	sizeBytes := ballastBytes / 2
 	if _, isInMemory := vfs.Root(a.fs).(*vfs.MemFS); isInMemory {
 		return min(sizeBytes, 2*maxWrittenBallastBytes)
 	}
@@ -40,7 +40,7 @@ func (a *Account) getStartBallastBytes() int64 {
 // fillBallastsLocked extends the start ballast and then the rewrite ballast, and leaves at least marginBytes free.
 func (a *Account) fillBallastsLocked(marginBytes int64) {
 	b := &a.startBallast
-	a.fillBallast(&b.ballast, a.getStartBallastBytes(), marginBytes)
+	a.fillBallast(&b.ballast, a.computeStartBallastBytes(a.getBallastBytes()), marginBytes)
 	if !a.isStarting.Load() {
 		b.keptBytes.Store(max(b.keptBytes.Load(), RoundUpToBlock(b.measureBytes()/2)))
 	}

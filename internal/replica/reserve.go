@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/disk"
+)
+
+// A store at disk.SpaceReserveLow keeps the rest of its reserve for votes and for the commands that free space (I15).
+// The meta group is exempt, because deletions need its controller.
+
+// checkReserve refuses a command that frees nothing while it would need that reserve.
+func (s *sequencer) checkReserve(command *pb.Command) *api.Error {
+	if s.log.GroupID() == MetaGroupID || s.mayUseReserve(command) {
+		return nil
+	}
+	level := disk.SpaceReserveLow
+	if s.set.Host.GetStore(s.set.StoreID).Space >= level {
+		level = disk.SpaceWritesRefused // Only a store below this level takes the leadership.
+	}
+	return s.checkSpace(level, priorityImportsRefused)
+}
+
+// mayUseReserve reports whether command can lead to a truncation, or cannot be repeated.
+func (s *sequencer) mayUseReserve(command *pb.Command) bool {
+	switch kind := command.Kind.(type) {
+	case *pb.Command_Fence:
+		return false
+	case *pb.Command_SetCursor:
+		return s.freesConsumedRecords(kind.SetCursor)
+	case *pb.Command_DeleteCursor:
+		return findCursor(s.tail, kind.DeleteCursor) >= 0
+	case *pb.Command_SetRetention:
+		return !kind.SetRetention.EqualVT(s.tail.Retention) && (s.tail.Retention != nil || !kind.SetRetention.GetUseClusterDefault())
+	case *pb.Command_Truncate:
+		return s.tail.FirstOffset < s.tail.NextOffset // A skip drops no record.
+	default:
+		return true
+	}
+}
+
+// freesConsumedRecords reports whether moved advances a lowest cursor of a group that truncates
+// consumed records, either to the end or by about a block, which exceeds the entries that it causes.
+func (s *sequencer) freesConsumedRecords(moved *api.Cursor) bool {
+	tail, index := s.tail, findCursor(s.tail, moved.Name)
+	if !s.getRetention(tail).GetTruncateConsumed() || (index < 0 && len(tail.Cursors) > 0) {
+		return false
+	}
+	formerOffset := tail.FirstOffset
+	if index >= 0 {
+		formerOffset = max(formerOffset, tail.Cursors[index].Offset)
+	}
+	if moved.Offset <= formerOffset || (tail.Snapshot != nil && tail.Snapshot.CoversBefore <= formerOffset) {
+		return false
+	}
+	for _, cursor := range tail.Cursors {
+		if max(cursor.Offset, tail.FirstOffset) < formerOffset {
+			return false
+		}
+	}
+	share := float64(moved.Offset-formerOffset) / float64(tail.NextOffset-tail.FirstOffset)
+	return moved.Offset == tail.NextOffset || share*float64(s.log.GetSize().TotalBytes()) >= disk.BlockBytes
+}
+
+// defersCommand reports whether this follower stores command only once its quorum waits for it.
+func (r *replica) defersCommand(command *pb.Command) bool {
+	return (command.GetFence() != nil || command.GetSetCursor() != nil || command.GetSettingChange() != nil) &&
+		r.log.GroupID() != MetaGroupID && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceReserveLow
+}
