@@ -11,6 +11,9 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -369,5 +372,102 @@ func TestCheckCountsAFileMissingAtItsLink(t *testing.T) {
 		check, err = follower.CheckReplica(t.Context(), g.id, 0, 0)
 		require.NoError(t, err)
 		require.Empty(t, check.Errors)
+	})
+}
+
+// panicInOverwrite halts the replica on n halfway through an append of a later term, which replaces and commits its last entry.
+func (g testGroup) panicInOverwrite(n *testNode) {
+	last := g.describeReplica(n)
+	sender, index, term := last.Group.Members[0], last.LastIndex, last.Term+1
+	envelope := &replica.Envelope{
+		GroupID: g.id, Kind: raftgroup.KindAppend, From: sender.ReplicaId, To: last.ReplicaId, Term: term, Index: index - 1, LogTerm: last.LastTerm, Commit: index + 1,
+		Entries: []*logstore.RaftEntry{logstore.NewRaftEntry(index, term, nil), logstore.NewRaftEntry(index+1, term, []byte{0xff})},
+	}
+	n.workers.getWorker(g.id).post(task{run: func(set *replica.Set) { set.Receive(sender.StoreId, envelope) }})
+	waitUntil(g.t, "the replica halts", func() bool { return strings.Contains(g.describeReplica(n).HaltCause, "decode entry") })
+}
+
+func TestReplicaThatPanicsWhileBlockedAllowsAFailover(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, blocked := createBlockedGroup(c, generateData(1, payloadBytes)), c.nodes[2]
+		blockedIndex := g.describeReplica(blocked).LastIndex
+		g.panicInOverwrite(blocked)
+		time.Sleep(5 * time.Second)
+		require.Empty(t, blocked.files.ListDamaged())
+		require.Equal(t, blockedIndex-1, g.describeReplica(blocked).LastIndex)
+		c.nodes[1].start()
+		time.Sleep(2 * time.Minute) // Only the halted replica has the record "saved", so it must resume and lead.
+		g.appendRecords([]byte("next"))
+		c.network.Heal()
+		c.nodes[0].start()
+		g.requireRecordsOnAll(0, []byte("saved"), []byte("next"))
+		c.waitForSideFiles(0)
+		c.requireCleanStop()
+	})
+}
+
+func TestWriteThatBlocksAfterAPanicIsDropped(t *testing.T) {
+	t.Parallel()
+	for _, isRetired := range []bool{false, true} {
+		runCluster(t, func(t *testing.T, c *testCluster) {
+			g, follower := c.createGroup(), c.nodes[2]
+			commit := g.stageWithMissingFile(c.nodes[0], follower, generateData(1, payloadBytes))
+			for _, n := range c.nodes {
+				n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationRename}, PathPattern: "side/*", Stall: true}}})
+			}
+			committed := make(chan error, 1)
+			go func() { committed <- commit() }()
+			time.Sleep(50 * time.Millisecond)
+			g.panicInOverwrite(follower)
+			for _, peer := range c.listOthers(follower) {
+				peer.setFaults(faultfs.Faults{})
+			}
+			require.NoError(t, <-committed)
+			g.truncateBefore(1)
+			time.Sleep(time.Second)
+			follower.setFaults(faultfs.Faults{})
+			if isRetired {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				require.NoError(t, follower.RetireReplica(ctx, g.id))
+			} else {
+				time.Sleep(2 * time.Minute)
+				require.Empty(t, g.describeReplica(follower).HaltCause)
+				g.appendRecords([]byte("next"))
+				g.requireRecordsOnAll(1, []byte("next"))
+			}
+			require.Empty(t, follower.files.ListDamaged())
+			c.requireCleanStop()
+		})
+	}
+}
+
+func TestCrashThatLosesTheCommitIndexOfAMissingFileLosesNoRecord(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower, data := c.createGroup(), c.nodes[2], generateData(1, payloadBytes)
+		commit := g.stageWithMissingFile(c.nodes[0], follower, data)
+		stalledReads := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: "side/*", Stall: true}
+		for _, peer := range c.listOthers(follower) {
+			peer.setFaults(faultfs.Faults{Rules: []faultfs.Rule{stalledReads}})
+		}
+		require.NoError(t, commit())
+		g.waitUntilCaughtUp(follower)
+		follower.stopOnCrashImage()
+		for _, peer := range c.listOthers(follower) {
+			peer.setFaults(faultfs.Faults{})
+			peer.stopOnCrashImage()
+		}
+		follower.start()
+		time.Sleep(time.Minute)
+		require.Len(t, follower.files.ListDamaged(), 1)
+		require.Less(t, g.describeReplica(follower).AppliedIndex, follower.files.ListDamaged()[0].Name.Index, "the stored commit index must precede the entry")
+		c.nodes[1].start()
+		g.appendRecords([]byte("next"))
+		g.requireRecords(follower, 0, data, []byte("next"))
+		c.nodes[0].start()
+		g.requireRecordsOnAll(0, data, []byte("next"))
+		c.requireCleanStop()
 	})
 }

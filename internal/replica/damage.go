@@ -163,3 +163,24 @@ func (r *replica) dropBlockedEntries() {
 		})
 	})
 }
+
+// dropBlockedEntriesAfterClose lets the writes of a closed replica complete. Each sweep repeats it, because a write blocks only at its link.
+func (r *replica) dropBlockedEntriesAfterClose() {
+	if r.isClosed && r.raft != nil && r.raft.DropBlockedEntriesAfterClose() {
+		r.set.Logger.Warn("dropped a closed replica's unacknowledged entries that were blocked on a missing side file", "group", r.name, "group_id", r.log.GroupID())
+		r.damage.dropCount++
+	}
+}
+
+// waitForLastWrite calls done once all writes of a closed replica are durable, including a drop that follows this call.
+func (r *replica) waitForLastWrite(done func()) {
+	r.dropBlockedEntriesAfterClose()
+	dropCount := r.damage.dropCount
+	r.set.submit(logstore.NewBarrier(r.log.GroupID()), writeCallback(func() {
+		if r.damage.dropCount != dropCount {
+			r.waitForLastWrite(done)
+		} else {
+			done()
+		}
+	}))
+}

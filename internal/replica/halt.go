@@ -108,6 +108,7 @@ func (r *replica) retryHalted() {
 	if r.halt == nil {
 		return
 	}
+	r.dropBlockedEntriesAfterClose()
 	// The replica stores the leader's entries and cannot truncate them. Its log matches, so the leader sends no snapshot.
 	if r.leaderStore != 0 && !r.halt.isVoteOnly {
 		r.set.Host.ReportHaltedEntry(r.log.GroupID(), r.applied.Index+1)
@@ -191,7 +192,7 @@ func (r *replica) abandonProposals() {
 // scheduleReload replaces a closed replica with its durable state, once its submitted writes are part of that.
 func (r *replica) scheduleReload() {
 	s, groupID := r.set, r.log.GroupID()
-	s.submit(logstore.NewBarrier(groupID), writeCallback(func() {
+	r.waitForLastWrite(func() {
 		if s.replicas[groupID] != r {
 			return
 		}
@@ -210,5 +211,5 @@ func (r *replica) scheduleReload() {
 				next.raft.SendSignal(raftgroup.KindStepDown, member.replicaID)
 			}
 		})
-	}))
+	})
 }

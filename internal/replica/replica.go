@@ -187,6 +187,8 @@ func (r *replica) handleReady() bool {
 func (r *replica) completeWrite(write *logstore.Write) {
 	if !r.isClosed {
 		r.raft.CompleteWrite(write)
+	} else {
+		r.raft.ForgetWrite(write)
 	}
 }
 

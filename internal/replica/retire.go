@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // A recovery deletes a group while its successor has one copy. The other replicas are retired until
@@ -21,10 +20,9 @@ func (s *Set) Retire(groupID uint64, done func()) {
 		return
 	}
 	r.runIsolated(r.process)
-	r.runIsolated(r.dropBlockedEntries)
 	r.closeAsRetired()
 	// After a panic only the durable state is valid (I14).
-	s.submit(logstore.NewBarrier(groupID), writeCallback(func() {
+	r.waitForLastWrite(func() {
 		if s.replicas[groupID] != r {
 			s.Retire(groupID, done)
 			return
@@ -38,7 +36,7 @@ func (s *Set) Retire(groupID uint64, done func()) {
 		r.log, stored.Checkpoint.IsRetired = stored.Log, true
 		r.log.SaveCheckpoint(stored.Checkpoint)
 		s.submit(r.log.TakeWrite(), writeCallback(done))
-	}))
+	})
 }
 
 // closeAsRetired marks the state as deleted only in memory, because a recovery copies the stored one.

@@ -2,10 +2,12 @@ package raftgroup
 
 import (
 	"cmp"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // The library cannot handle a failed read, so it gets a placeholder for a damaged entry (I13).
@@ -78,4 +80,20 @@ func (g *Group) DropBlockedEntries() (firstIndex uint64) {
 		}
 	}
 	return 0
+}
+
+// DropBlockedEntriesAfterClose is DropBlockedEntries for a member that never runs again. It does not use the library, and reports whether it submitted a drop.
+func (g *Group) DropBlockedEntriesAfterClose() bool {
+	for _, pending := range g.writes {
+		if write := g.log.DropBlockedEntriesOfClosedLog(pending.write); write != nil {
+			g.owner.Submit(write)
+			return true
+		}
+	}
+	return false
+}
+
+// ForgetWrite replaces CompleteWrite for a member that never runs again. It sends no message.
+func (g *Group) ForgetWrite(write *logstore.Write) {
+	g.writes = slices.DeleteFunc(g.writes, func(pending pendingWrite) bool { return pending.write == write })
 }

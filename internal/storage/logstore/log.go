@@ -41,6 +41,8 @@ type Log struct {
 	stateChanged      bool
 	// commitTrackers has an element for each write with side files whose entries may still commit.
 	commitTrackers []*commitTracker
+	// submitted is the state after the last write of TakeWrite. It is nil unless a write may be blocked.
+	submitted *submittedState
 }
 
 // NewLog returns an empty log for a replica that the store does not hold. Its
@@ -329,6 +331,11 @@ func (l *Log) TakeWrite() *Write {
 	}
 	write := l.write
 	l.write = nil
+	if len(l.commitTrackers) == 0 {
+		l.submitted = nil
+	} else if write != nil {
+		l.saveSubmittedState()
+	}
 	return write
 }
 
