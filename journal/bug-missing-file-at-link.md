@@ -45,4 +45,6 @@ A recovery's copy has no peer to repair it, so that recovery is refused. Its ent
 | A record of 20 MiB that is truncated while the follower is paused | The follower exits. | It keeps running, no side file is left, and `verify` passes. |
 
 **A separate lead.** On the in-process test network at 400 KiB/s per node, an ordinary repair of 20 MiB did not finish in 10 minutes, before this fix too.
-The transfer delays the heartbeats until the connection is closed. It was not tried on real processes.
+The transfer delays the heartbeats until the connection is closed. That network has no congestion control and queues 4 MiB for each connection.
+Real processes (TCP with BBR, `tbf` at 400 KiB/s, queues of 100 ms and 3 s) repaired 20 MiB in 57 s without pacing and 66 s with it, with no failed attempt.
+A long queue in a router, beyond the sender's host, was not tried.

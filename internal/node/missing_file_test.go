@@ -99,7 +99,7 @@ func TestNodeSurvivesASlowRepairOfAFileMissingAtItsLink(t *testing.T) {
 		time.Sleep(35 * time.Second)
 		require.NoError(t, follower.Err())
 		require.NotEmpty(t, follower.files.ListDamaged(), "the repair must last 35 s")
-		// At 400 KiB/s a chunk delays the heartbeats beyond their timeout, so no repair finishes.
+		// memnet has no congestion control, so at 400 KiB/s a chunk delays the heartbeats beyond their timeout, and no repair finishes.
 		for _, peer := range c.listOthers(follower) {
 			c.network.SetBandwidth(peer.options.Address, 0)
 		}
@@ -141,18 +141,25 @@ func TestFileMissingAtItsLinkCountsForNoMajority(t *testing.T) {
 	}
 }
 
+// crashAfterCommitWithMissingFile commits data without the file of follower, and crashes follower. The peers' reads of side files stay stalled.
+func crashAfterCommitWithMissingFile(c *testCluster, follower *testNode, data []byte) testGroup {
+	g := c.createGroup()
+	commit := g.stageWithMissingFile(c.nodes[0], follower, data)
+	stalledReads := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: "side/*", Stall: true}
+	for _, peer := range c.listOthers(follower) {
+		peer.setFaults(faultfs.Faults{Rules: []faultfs.Rule{stalledReads}})
+	}
+	require.NoError(c.t, commit())
+	g.waitUntilCaughtUp(follower)
+	follower.stopOnCrashImage()
+	return g
+}
+
 func TestCrashBeforeTheRepairOfAFileMissingAtItsLink(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		g, follower, data := c.createGroup(), c.nodes[2], generateData(1, payloadBytes)
-		commit := g.stageWithMissingFile(c.nodes[0], follower, data)
-		stalledReads := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: "side/*", Stall: true}
-		for _, peer := range c.listOthers(follower) {
-			peer.setFaults(faultfs.Faults{Rules: []faultfs.Rule{stalledReads}})
-		}
-		require.NoError(t, commit())
-		g.waitUntilCaughtUp(follower)
-		follower.stopOnCrashImage()
+		follower, data := c.nodes[2], generateData(1, payloadBytes)
+		g := crashAfterCommitWithMissingFile(c, follower, data)
 		follower.start()
 		require.Len(t, follower.files.ListDamaged(), 1)
 		check, err := follower.CheckReplica(t.Context(), g.id, 0, 0)
@@ -446,15 +453,8 @@ func TestWriteThatBlocksAfterAPanicIsDropped(t *testing.T) {
 func TestCrashThatLosesTheCommitIndexOfAMissingFileLosesNoRecord(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		g, follower, data := c.createGroup(), c.nodes[2], generateData(1, payloadBytes)
-		commit := g.stageWithMissingFile(c.nodes[0], follower, data)
-		stalledReads := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: "side/*", Stall: true}
-		for _, peer := range c.listOthers(follower) {
-			peer.setFaults(faultfs.Faults{Rules: []faultfs.Rule{stalledReads}})
-		}
-		require.NoError(t, commit())
-		g.waitUntilCaughtUp(follower)
-		follower.stopOnCrashImage()
+		follower, data := c.nodes[2], generateData(1, payloadBytes)
+		g := crashAfterCommitWithMissingFile(c, follower, data)
 		for _, peer := range c.listOthers(follower) {
 			peer.setFaults(faultfs.Faults{})
 			peer.stopOnCrashImage()
