@@ -812,9 +812,11 @@ func (x *MoveReplicaRequest) GetToAddress() string {
 }
 
 type GetClusterStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks for ClusterStatus.group_id_history.
+	IncludeGroupIdHistory bool `protobuf:"varint,1,opt,name=include_group_id_history,json=includeGroupIdHistory,proto3" json:"include_group_id_history,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusRequest) Reset() {
@@ -847,6 +849,122 @@ func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
 	return file_api_cluster_proto_rawDescGZIP(), []int{12}
 }
 
+func (x *GetClusterStatusRequest) GetIncludeGroupIdHistory() bool {
+	if x != nil {
+		return x.IncludeGroupIdHistory
+	}
+	return false
+}
+
+// GroupIDRange holds the group IDs that one meta leader has issued, up to the start of the next range.
+type GroupIDRange struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FirstGroupId uint64                 `protobuf:"varint,1,opt,name=first_group_id,json=firstGroupId,proto3" json:"first_group_id,omitempty"`
+	// Random and nonzero. A catalog that was rolled back issues the same IDs with another token.
+	IssuerToken   uint64 `protobuf:"fixed64,2,opt,name=issuer_token,json=issuerToken,proto3" json:"issuer_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupIDRange) Reset() {
+	*x = GroupIDRange{}
+	mi := &file_api_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupIDRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupIDRange) ProtoMessage() {}
+
+func (x *GroupIDRange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupIDRange.ProtoReflect.Descriptor instead.
+func (*GroupIDRange) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GroupIDRange) GetFirstGroupId() uint64 {
+	if x != nil {
+		return x.FirstGroupId
+	}
+	return 0
+}
+
+func (x *GroupIDRange) GetIssuerToken() uint64 {
+	if x != nil {
+		return x.IssuerToken
+	}
+	return 0
+}
+
+// GroupIDHistory tells which groups the catalog has held.
+type GroupIDHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The latest ranges of the meta group's generation, in ascending order. They begin with cluster version 4.
+	Ranges []*GroupIDRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The deleted groups of earlier generations, in ascending order.
+	DeletedInheritedIds []uint64 `protobuf:"varint,2,rep,packed,name=deleted_inherited_ids,json=deletedInheritedIds,proto3" json:"deleted_inherited_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *GroupIDHistory) Reset() {
+	*x = GroupIDHistory{}
+	mi := &file_api_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupIDHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupIDHistory) ProtoMessage() {}
+
+func (x *GroupIDHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupIDHistory.ProtoReflect.Descriptor instead.
+func (*GroupIDHistory) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GroupIDHistory) GetRanges() []*GroupIDRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *GroupIDHistory) GetDeletedInheritedIds() []uint64 {
+	if x != nil {
+		return x.DeletedInheritedIds
+	}
+	return nil
+}
+
 type GetOverviewRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Accepts an overview that was computed this long ago. With 0, only the traffic and the lists of the overview may be 2 s old.
@@ -857,7 +975,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +987,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1000,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetOverviewRequest) GetMaxAgeMs() uint32 {
@@ -901,7 +1019,7 @@ type GetGroupOverviewRequest struct {
 
 func (x *GetGroupOverviewRequest) Reset() {
 	*x = GetGroupOverviewRequest{}
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1031,7 @@ func (x *GetGroupOverviewRequest) String() string {
 func (*GetGroupOverviewRequest) ProtoMessage() {}
 
 func (x *GetGroupOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1044,7 @@ func (x *GetGroupOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetGroupOverviewRequest) GetGroup() string {
@@ -962,6 +1080,8 @@ type ClusterStatus struct {
 	MetaGeneration uint64 `protobuf:"varint,14,opt,name=meta_generation,json=metaGeneration,proto3" json:"meta_generation,omitempty"`
 	// The catalog has issued neither this group ID nor a higher one. 0 if the meta leader runs an earlier release.
 	NextGroupId uint64 `protobuf:"varint,15,opt,name=next_group_id,json=nextGroupId,proto3" json:"next_group_id,omitempty"`
+	// Set on request.
+	GroupIdHistory *GroupIDHistory `protobuf:"bytes,30,opt,name=group_id_history,json=groupIdHistory,proto3" json:"group_id_history,omitempty"`
 	// Set only by GetOverview.
 	Overview      *Overview `protobuf:"bytes,20,opt,name=overview,proto3" json:"overview,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -970,7 +1090,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1102,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1115,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -1103,6 +1223,13 @@ func (x *ClusterStatus) GetNextGroupId() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetGroupIdHistory() *GroupIDHistory {
+	if x != nil {
+		return x.GroupIdHistory
+	}
+	return nil
+}
+
 func (x *ClusterStatus) GetOverview() *Overview {
 	if x != nil {
 		return x.Overview
@@ -1127,7 +1254,7 @@ type GroupHealth struct {
 
 func (x *GroupHealth) Reset() {
 	*x = GroupHealth{}
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1266,7 @@ func (x *GroupHealth) String() string {
 func (*GroupHealth) ProtoMessage() {}
 
 func (x *GroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1279,7 @@ func (x *GroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHealth.ProtoReflect.Descriptor instead.
 func (*GroupHealth) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GroupHealth) GetGroup() string {
@@ -1222,7 +1349,7 @@ type VerificationStatus struct {
 
 func (x *VerificationStatus) Reset() {
 	*x = VerificationStatus{}
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1361,7 @@ func (x *VerificationStatus) String() string {
 func (*VerificationStatus) ProtoMessage() {}
 
 func (x *VerificationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1374,7 @@ func (x *VerificationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationStatus.ProtoReflect.Descriptor instead.
 func (*VerificationStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{17}
+	return file_api_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerificationStatus) GetLastTimeUnixMs() int64 {
@@ -1300,7 +1427,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1439,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1452,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 // NodeStatus describes a node. In a ClusterStatus, one that is not live has no sizes, space, uploads or damage.
@@ -1408,7 +1535,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1547,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1560,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -1763,7 +1890,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1902,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1915,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetNodeStateRequest) GetAddress() string {
@@ -1821,7 +1948,7 @@ type CheckSafeToStopRequest struct {
 
 func (x *CheckSafeToStopRequest) Reset() {
 	*x = CheckSafeToStopRequest{}
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1960,7 @@ func (x *CheckSafeToStopRequest) String() string {
 func (*CheckSafeToStopRequest) ProtoMessage() {}
 
 func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1973,7 @@ func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopRequest.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{21}
+	return file_api_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckSafeToStopRequest) GetAddress() string {
@@ -1866,7 +1993,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_cluster_proto_msgTypes[22]
+	mi := &file_api_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +2005,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[22]
+	mi := &file_api_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +2018,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{22}
+	return file_api_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -1918,7 +2045,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2057,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2070,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{23}
+	return file_api_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VerifyRequest) GetPrefix() string {
@@ -1979,7 +2106,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2118,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2131,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{24}
+	return file_api_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VerifyResponse) GetGroupCount() uint64 {
@@ -2121,7 +2248,7 @@ type RecoverGroupRequest struct {
 
 func (x *RecoverGroupRequest) Reset() {
 	*x = RecoverGroupRequest{}
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2260,7 @@ func (x *RecoverGroupRequest) String() string {
 func (*RecoverGroupRequest) ProtoMessage() {}
 
 func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2273,7 @@ func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{25}
+	return file_api_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoverGroupRequest) GetGroup() string {
@@ -2225,7 +2352,7 @@ type RecoverGroupResponse struct {
 
 func (x *RecoverGroupResponse) Reset() {
 	*x = RecoverGroupResponse{}
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2237,7 +2364,7 @@ func (x *RecoverGroupResponse) String() string {
 func (*RecoverGroupResponse) ProtoMessage() {}
 
 func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2250,7 +2377,7 @@ func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{26}
+	return file_api_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecoverGroupResponse) GetGroup() string {
@@ -2334,7 +2461,7 @@ type OffsetRange struct {
 
 func (x *OffsetRange) Reset() {
 	*x = OffsetRange{}
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2473,7 @@ func (x *OffsetRange) String() string {
 func (*OffsetRange) ProtoMessage() {}
 
 func (x *OffsetRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2486,7 @@ func (x *OffsetRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetRange.ProtoReflect.Descriptor instead.
 func (*OffsetRange) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{27}
+	return file_api_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OffsetRange) GetFirstOffset() uint64 {
@@ -2386,7 +2513,7 @@ type RecoverMetaRequest struct {
 
 func (x *RecoverMetaRequest) Reset() {
 	*x = RecoverMetaRequest{}
-	mi := &file_api_cluster_proto_msgTypes[28]
+	mi := &file_api_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2525,7 @@ func (x *RecoverMetaRequest) String() string {
 func (*RecoverMetaRequest) ProtoMessage() {}
 
 func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[28]
+	mi := &file_api_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2538,7 @@ func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverMetaRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{28}
+	return file_api_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoverMetaRequest) GetAcceptDataLoss() bool {
@@ -2434,7 +2561,7 @@ type RecoverMetaResponse struct {
 
 func (x *RecoverMetaResponse) Reset() {
 	*x = RecoverMetaResponse{}
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2446,7 +2573,7 @@ func (x *RecoverMetaResponse) String() string {
 func (*RecoverMetaResponse) ProtoMessage() {}
 
 func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2459,7 +2586,7 @@ func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverMetaResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{29}
+	return file_api_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoverMetaResponse) GetGeneration() uint64 {
@@ -2497,7 +2624,7 @@ type RevokedCertificate struct {
 
 func (x *RevokedCertificate) Reset() {
 	*x = RevokedCertificate{}
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2636,7 @@ func (x *RevokedCertificate) String() string {
 func (*RevokedCertificate) ProtoMessage() {}
 
 func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2649,7 @@ func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
 func (*RevokedCertificate) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{30}
+	return file_api_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokedCertificate) GetSerial() string {
@@ -2556,7 +2683,7 @@ type RevokedCertificates struct {
 
 func (x *RevokedCertificates) Reset() {
 	*x = RevokedCertificates{}
-	mi := &file_api_cluster_proto_msgTypes[31]
+	mi := &file_api_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +2695,7 @@ func (x *RevokedCertificates) String() string {
 func (*RevokedCertificates) ProtoMessage() {}
 
 func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[31]
+	mi := &file_api_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +2708,7 @@ func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificates.ProtoReflect.Descriptor instead.
 func (*RevokedCertificates) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{31}
+	return file_api_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevokedCertificates) GetCertificates() []*RevokedCertificate {
@@ -2601,7 +2728,7 @@ type ListRevokedCertificatesRequest struct {
 
 func (x *ListRevokedCertificatesRequest) Reset() {
 	*x = ListRevokedCertificatesRequest{}
-	mi := &file_api_cluster_proto_msgTypes[32]
+	mi := &file_api_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2740,7 @@ func (x *ListRevokedCertificatesRequest) String() string {
 func (*ListRevokedCertificatesRequest) ProtoMessage() {}
 
 func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[32]
+	mi := &file_api_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2753,7 @@ func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{32}
+	return file_api_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListRevokedCertificatesRequest) GetOmitNames() bool {
@@ -2693,13 +2820,20 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12!\n" +
 	"\ffrom_address\x18\x03 \x01(\tR\vfromAddress\x12\x1d\n" +
 	"\n" +
-	"to_address\x18\x04 \x01(\tR\ttoAddress\"\x19\n" +
-	"\x17GetClusterStatusRequest\"2\n" +
+	"to_address\x18\x04 \x01(\tR\ttoAddress\"R\n" +
+	"\x17GetClusterStatusRequest\x127\n" +
+	"\x18include_group_id_history\x18\x01 \x01(\bR\x15includeGroupIdHistory\"W\n" +
+	"\fGroupIDRange\x12$\n" +
+	"\x0efirst_group_id\x18\x01 \x01(\x04R\ffirstGroupId\x12!\n" +
+	"\fissuer_token\x18\x02 \x01(\x06R\vissuerToken\"v\n" +
+	"\x0eGroupIDHistory\x120\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x18.sidelog.v1.GroupIDRangeR\x06ranges\x122\n" +
+	"\x15deleted_inherited_ids\x18\x02 \x03(\x04R\x13deletedInheritedIds\"2\n" +
 	"\x12GetOverviewRequest\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x01 \x01(\rR\bmaxAgeMs\"/\n" +
 	"\x17GetGroupOverviewRequest\x12\x14\n" +
-	"\x05group\x18\x01 \x01(\tR\x05group\"\xb0\x06\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\"\xf6\x06\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1f\n" +
@@ -2720,7 +2854,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\fverification\x18\f \x01(\v2\x1e.sidelog.v1.VerificationStatusR\fverification\x12.\n" +
 	"\x13unknown_group_count\x18\r \x01(\x04R\x11unknownGroupCount\x12'\n" +
 	"\x0fmeta_generation\x18\x0e \x01(\x04R\x0emetaGeneration\x12\"\n" +
-	"\rnext_group_id\x18\x0f \x01(\x04R\vnextGroupId\x120\n" +
+	"\rnext_group_id\x18\x0f \x01(\x04R\vnextGroupId\x12D\n" +
+	"\x10group_id_history\x18\x1e \x01(\v2\x1a.sidelog.v1.GroupIDHistoryR\x0egroupIdHistory\x120\n" +
 	"\boverview\x18\x14 \x01(\v2\x14.sidelog.v1.OverviewR\boverview\"\xe4\x01\n" +
 	"\vGroupHealth\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
@@ -2912,7 +3047,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_api_cluster_proto_goTypes = []any{
 	(NodeState)(0),                         // 0: sidelog.v1.NodeState
 	(*InitRequest)(nil),                    // 1: sidelog.v1.InitRequest
@@ -2928,91 +3063,95 @@ var file_api_cluster_proto_goTypes = []any{
 	(*MoveLeaderRequest)(nil),              // 11: sidelog.v1.MoveLeaderRequest
 	(*MoveReplicaRequest)(nil),             // 12: sidelog.v1.MoveReplicaRequest
 	(*GetClusterStatusRequest)(nil),        // 13: sidelog.v1.GetClusterStatusRequest
-	(*GetOverviewRequest)(nil),             // 14: sidelog.v1.GetOverviewRequest
-	(*GetGroupOverviewRequest)(nil),        // 15: sidelog.v1.GetGroupOverviewRequest
-	(*ClusterStatus)(nil),                  // 16: sidelog.v1.ClusterStatus
-	(*GroupHealth)(nil),                    // 17: sidelog.v1.GroupHealth
-	(*VerificationStatus)(nil),             // 18: sidelog.v1.VerificationStatus
-	(*GetNodeStatusRequest)(nil),           // 19: sidelog.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                     // 20: sidelog.v1.NodeStatus
-	(*SetNodeStateRequest)(nil),            // 21: sidelog.v1.SetNodeStateRequest
-	(*CheckSafeToStopRequest)(nil),         // 22: sidelog.v1.CheckSafeToStopRequest
-	(*CheckSafeToStopResponse)(nil),        // 23: sidelog.v1.CheckSafeToStopResponse
-	(*VerifyRequest)(nil),                  // 24: sidelog.v1.VerifyRequest
-	(*VerifyResponse)(nil),                 // 25: sidelog.v1.VerifyResponse
-	(*RecoverGroupRequest)(nil),            // 26: sidelog.v1.RecoverGroupRequest
-	(*RecoverGroupResponse)(nil),           // 27: sidelog.v1.RecoverGroupResponse
-	(*OffsetRange)(nil),                    // 28: sidelog.v1.OffsetRange
-	(*RecoverMetaRequest)(nil),             // 29: sidelog.v1.RecoverMetaRequest
-	(*RecoverMetaResponse)(nil),            // 30: sidelog.v1.RecoverMetaResponse
-	(*RevokedCertificate)(nil),             // 31: sidelog.v1.RevokedCertificate
-	(*RevokedCertificates)(nil),            // 32: sidelog.v1.RevokedCertificates
-	(*ListRevokedCertificatesRequest)(nil), // 33: sidelog.v1.ListRevokedCertificatesRequest
-	(*Error)(nil),                          // 34: sidelog.v1.Error
-	(*Retention)(nil),                      // 35: sidelog.v1.Retention
-	(*Overview)(nil),                       // 36: sidelog.v1.Overview
-	(*GroupOverview)(nil),                  // 37: sidelog.v1.GroupOverview
+	(*GroupIDRange)(nil),                   // 14: sidelog.v1.GroupIDRange
+	(*GroupIDHistory)(nil),                 // 15: sidelog.v1.GroupIDHistory
+	(*GetOverviewRequest)(nil),             // 16: sidelog.v1.GetOverviewRequest
+	(*GetGroupOverviewRequest)(nil),        // 17: sidelog.v1.GetGroupOverviewRequest
+	(*ClusterStatus)(nil),                  // 18: sidelog.v1.ClusterStatus
+	(*GroupHealth)(nil),                    // 19: sidelog.v1.GroupHealth
+	(*VerificationStatus)(nil),             // 20: sidelog.v1.VerificationStatus
+	(*GetNodeStatusRequest)(nil),           // 21: sidelog.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                     // 22: sidelog.v1.NodeStatus
+	(*SetNodeStateRequest)(nil),            // 23: sidelog.v1.SetNodeStateRequest
+	(*CheckSafeToStopRequest)(nil),         // 24: sidelog.v1.CheckSafeToStopRequest
+	(*CheckSafeToStopResponse)(nil),        // 25: sidelog.v1.CheckSafeToStopResponse
+	(*VerifyRequest)(nil),                  // 26: sidelog.v1.VerifyRequest
+	(*VerifyResponse)(nil),                 // 27: sidelog.v1.VerifyResponse
+	(*RecoverGroupRequest)(nil),            // 28: sidelog.v1.RecoverGroupRequest
+	(*RecoverGroupResponse)(nil),           // 29: sidelog.v1.RecoverGroupResponse
+	(*OffsetRange)(nil),                    // 30: sidelog.v1.OffsetRange
+	(*RecoverMetaRequest)(nil),             // 31: sidelog.v1.RecoverMetaRequest
+	(*RecoverMetaResponse)(nil),            // 32: sidelog.v1.RecoverMetaResponse
+	(*RevokedCertificate)(nil),             // 33: sidelog.v1.RevokedCertificate
+	(*RevokedCertificates)(nil),            // 34: sidelog.v1.RevokedCertificates
+	(*ListRevokedCertificatesRequest)(nil), // 35: sidelog.v1.ListRevokedCertificatesRequest
+	(*Error)(nil),                          // 36: sidelog.v1.Error
+	(*Retention)(nil),                      // 37: sidelog.v1.Retention
+	(*Overview)(nil),                       // 38: sidelog.v1.Overview
+	(*GroupOverview)(nil),                  // 39: sidelog.v1.GroupOverview
 }
 var file_api_cluster_proto_depIdxs = []int32{
-	34, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
+	36, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
 	3,  // 1: sidelog.v1.Routes.routes:type_name -> sidelog.v1.Route
-	20, // 2: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
-	35, // 3: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
-	17, // 4: sidelog.v1.ClusterStatus.unhealthy_groups:type_name -> sidelog.v1.GroupHealth
-	17, // 5: sidelog.v1.ClusterStatus.meta_group:type_name -> sidelog.v1.GroupHealth
-	18, // 6: sidelog.v1.ClusterStatus.verification:type_name -> sidelog.v1.VerificationStatus
-	36, // 7: sidelog.v1.ClusterStatus.overview:type_name -> sidelog.v1.Overview
-	25, // 8: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
-	0,  // 9: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
-	0,  // 10: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
-	28, // 11: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
-	28, // 12: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
-	31, // 13: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
-	1,  // 14: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
-	5,  // 15: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
-	6,  // 16: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
-	8,  // 17: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
-	9,  // 18: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
-	10, // 19: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
-	11, // 20: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
-	12, // 21: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
-	35, // 22: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
-	13, // 23: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
-	14, // 24: sidelog.v1.Cluster.GetOverview:input_type -> sidelog.v1.GetOverviewRequest
-	15, // 25: sidelog.v1.Cluster.GetGroupOverview:input_type -> sidelog.v1.GetGroupOverviewRequest
-	19, // 26: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
-	21, // 27: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
-	22, // 28: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
-	24, // 29: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
-	26, // 30: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
-	29, // 31: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
-	31, // 32: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
-	33, // 33: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
-	2,  // 34: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 35: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 36: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 37: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 38: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	3,  // 39: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	3,  // 40: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
-	3,  // 41: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
-	35, // 42: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	16, // 43: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	16, // 44: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
-	37, // 45: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
-	20, // 46: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	20, // 47: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	23, // 48: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	25, // 49: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	27, // 50: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
-	30, // 51: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
-	32, // 52: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
-	32, // 53: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
-	34, // [34:54] is the sub-list for method output_type
-	14, // [14:34] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	14, // 2: sidelog.v1.GroupIDHistory.ranges:type_name -> sidelog.v1.GroupIDRange
+	22, // 3: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
+	37, // 4: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
+	19, // 5: sidelog.v1.ClusterStatus.unhealthy_groups:type_name -> sidelog.v1.GroupHealth
+	19, // 6: sidelog.v1.ClusterStatus.meta_group:type_name -> sidelog.v1.GroupHealth
+	20, // 7: sidelog.v1.ClusterStatus.verification:type_name -> sidelog.v1.VerificationStatus
+	15, // 8: sidelog.v1.ClusterStatus.group_id_history:type_name -> sidelog.v1.GroupIDHistory
+	38, // 9: sidelog.v1.ClusterStatus.overview:type_name -> sidelog.v1.Overview
+	27, // 10: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
+	0,  // 11: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
+	0,  // 12: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
+	30, // 13: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
+	30, // 14: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
+	33, // 15: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
+	1,  // 16: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
+	5,  // 17: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
+	6,  // 18: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
+	8,  // 19: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
+	9,  // 20: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
+	10, // 21: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
+	11, // 22: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
+	12, // 23: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
+	37, // 24: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
+	13, // 25: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
+	16, // 26: sidelog.v1.Cluster.GetOverview:input_type -> sidelog.v1.GetOverviewRequest
+	17, // 27: sidelog.v1.Cluster.GetGroupOverview:input_type -> sidelog.v1.GetGroupOverviewRequest
+	21, // 28: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
+	23, // 29: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
+	24, // 30: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
+	26, // 31: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
+	28, // 32: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
+	31, // 33: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
+	33, // 34: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
+	35, // 35: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
+	2,  // 36: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 37: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 38: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 39: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 40: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	3,  // 41: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	3,  // 42: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
+	3,  // 43: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
+	37, // 44: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	18, // 45: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	18, // 46: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
+	39, // 47: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
+	22, // 48: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	22, // 49: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	25, // 50: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	27, // 51: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	29, // 52: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	32, // 53: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	34, // 54: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
+	34, // 55: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
+	36, // [36:56] is the sub-list for method output_type
+	16, // [16:36] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -3023,15 +3162,15 @@ func file_api_cluster_proto_init() {
 	file_api_error_proto_init()
 	file_api_log_proto_init()
 	file_api_overview_proto_init()
-	file_api_cluster_proto_msgTypes[19].OneofWrappers = []any{}
-	file_api_cluster_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2161,15 +2161,14 @@ type ListKeysResponse struct {
 	Status *GroupStatus `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	// Set with status if the group was recovered at cluster version 3: its ID before the first such recovery.
 	OriginalGroupId uint64 `protobuf:"varint,3,opt,name=original_group_id,json=originalGroupId,proto3" json:"original_group_id,omitempty"`
-	// Set with status if the latest recovery ran at cluster version 4: the group that it
-	// replaced, and the offset before which it kept that group's records without a gap.
-	ReplacedGroupId  uint64 `protobuf:"varint,4,opt,name=replaced_group_id,json=replacedGroupId,proto3" json:"replaced_group_id,omitempty"`
-	KeptBeforeOffset uint64 `protobuf:"varint,5,opt,name=kept_before_offset,json=keptBeforeOffset,proto3" json:"kept_before_offset,omitempty"`
-	// The last term of the kept log. A leader of a later term may have overwritten the records from kept_committed_offset on.
-	KeptTerm            uint64 `protobuf:"varint,6,opt,name=kept_term,json=keptTerm,proto3" json:"kept_term,omitempty"`
-	KeptCommittedOffset uint64 `protobuf:"varint,7,opt,name=kept_committed_offset,json=keptCommittedOffset,proto3" json:"kept_committed_offset,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set with status: the group's latest recoveries at cluster version 4, oldest first. Each replaced the result of the one before.
+	KeptLogs []*KeptLog `protobuf:"bytes,8,rep,name=kept_logs,json=keptLogs,proto3" json:"kept_logs,omitempty"`
+	// Set with status from cluster version 4: that of the group's GroupIDRange, or 0 for an earlier group.
+	IssuerToken *uint64 `protobuf:"fixed64,9,opt,name=issuer_token,json=issuerToken,proto3,oneof" json:"issuer_token,omitempty"`
+	// Set with issuer_token: the term of the last record's entry, or 0 if that record is truncated or unreadable.
+	LastRecordTerm uint64 `protobuf:"varint,10,opt,name=last_record_term,json=lastRecordTerm,proto3" json:"last_record_term,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListKeysResponse) Reset() {
@@ -2223,32 +2222,113 @@ func (x *ListKeysResponse) GetOriginalGroupId() uint64 {
 	return 0
 }
 
-func (x *ListKeysResponse) GetReplacedGroupId() uint64 {
+func (x *ListKeysResponse) GetKeptLogs() []*KeptLog {
 	if x != nil {
-		return x.ReplacedGroupId
+		return x.KeptLogs
+	}
+	return nil
+}
+
+func (x *ListKeysResponse) GetIssuerToken() uint64 {
+	if x != nil && x.IssuerToken != nil {
+		return *x.IssuerToken
 	}
 	return 0
 }
 
-func (x *ListKeysResponse) GetKeptBeforeOffset() uint64 {
+func (x *ListKeysResponse) GetLastRecordTerm() uint64 {
 	if x != nil {
-		return x.KeptBeforeOffset
+		return x.LastRecordTerm
 	}
 	return 0
 }
 
-func (x *ListKeysResponse) GetKeptTerm() uint64 {
+// KeptLog describes what a recovery has kept of the group that it replaced.
+type KeptLog struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	GroupId     uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	IssuerToken uint64                 `protobuf:"fixed64,2,opt,name=issuer_token,json=issuerToken,proto3" json:"issuer_token,omitempty"`
+	// The records before this offset were kept without a gap.
+	BeforeOffset uint64 `protobuf:"varint,3,opt,name=before_offset,json=beforeOffset,proto3" json:"before_offset,omitempty"`
+	// A leader of a term after last_term may have overwritten the records from committed_offset on.
+	LastTerm        uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	CommittedOffset uint64 `protobuf:"varint,5,opt,name=committed_offset,json=committedOffset,proto3" json:"committed_offset,omitempty"`
+	// For the last few terms with records, the offset after the term's last kept record.
+	EndOffsetsByTerm map[uint64]uint64 `protobuf:"bytes,6,rep,name=end_offsets_by_term,json=endOffsetsByTerm,proto3" json:"end_offsets_by_term,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *KeptLog) Reset() {
+	*x = KeptLog{}
+	mi := &file_api_log_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptLog) ProtoMessage() {}
+
+func (x *KeptLog) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[27]
 	if x != nil {
-		return x.KeptTerm
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptLog.ProtoReflect.Descriptor instead.
+func (*KeptLog) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *KeptLog) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
 	}
 	return 0
 }
 
-func (x *ListKeysResponse) GetKeptCommittedOffset() uint64 {
+func (x *KeptLog) GetIssuerToken() uint64 {
 	if x != nil {
-		return x.KeptCommittedOffset
+		return x.IssuerToken
 	}
 	return 0
+}
+
+func (x *KeptLog) GetBeforeOffset() uint64 {
+	if x != nil {
+		return x.BeforeOffset
+	}
+	return 0
+}
+
+func (x *KeptLog) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *KeptLog) GetCommittedOffset() uint64 {
+	if x != nil {
+		return x.CommittedOffset
+	}
+	return 0
+}
+
+func (x *KeptLog) GetEndOffsetsByTerm() map[uint64]uint64 {
+	if x != nil {
+		return x.EndOffsetsByTerm
+	}
+	return nil
 }
 
 type SavedKey struct {
@@ -2263,7 +2343,7 @@ type SavedKey struct {
 
 func (x *SavedKey) Reset() {
 	*x = SavedKey{}
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2355,7 @@ func (x *SavedKey) String() string {
 func (*SavedKey) ProtoMessage() {}
 
 func (x *SavedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2368,7 @@ func (x *SavedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedKey.ProtoReflect.Descriptor instead.
 func (*SavedKey) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{27}
+	return file_api_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SavedKey) GetSequence() uint64 {
@@ -2329,7 +2409,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2341,7 +2421,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2354,7 +2434,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{28}
+	return file_api_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Record) GetOffset() uint64 {
@@ -2447,7 +2527,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2459,7 +2539,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2472,7 +2552,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{29}
+	return file_api_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReadRequest) GetGroup() string {
@@ -2538,7 +2618,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2630,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2643,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{30}
+	return file_api_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadResponse) GetGroupId() uint64 {
@@ -2614,7 +2694,7 @@ type FindOffsetRequest struct {
 
 func (x *FindOffsetRequest) Reset() {
 	*x = FindOffsetRequest{}
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2706,7 @@ func (x *FindOffsetRequest) String() string {
 func (*FindOffsetRequest) ProtoMessage() {}
 
 func (x *FindOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2719,7 @@ func (x *FindOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{31}
+	return file_api_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FindOffsetRequest) GetGroup() string {
@@ -2691,7 +2771,7 @@ type FindOffsetResponse struct {
 
 func (x *FindOffsetResponse) Reset() {
 	*x = FindOffsetResponse{}
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2783,7 @@ func (x *FindOffsetResponse) String() string {
 func (*FindOffsetResponse) ProtoMessage() {}
 
 func (x *FindOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2796,7 @@ func (x *FindOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{32}
+	return file_api_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FindOffsetResponse) GetGroupId() uint64 {
@@ -2762,7 +2842,7 @@ type ReadRecordRequest struct {
 
 func (x *ReadRecordRequest) Reset() {
 	*x = ReadRecordRequest{}
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2854,7 @@ func (x *ReadRecordRequest) String() string {
 func (*ReadRecordRequest) ProtoMessage() {}
 
 func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2867,7 @@ func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{33}
+	return file_api_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadRecordRequest) GetGroup() string {
@@ -2843,7 +2923,7 @@ type ReadRecordResponse struct {
 
 func (x *ReadRecordResponse) Reset() {
 	*x = ReadRecordResponse{}
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2935,7 @@ func (x *ReadRecordResponse) String() string {
 func (*ReadRecordResponse) ProtoMessage() {}
 
 func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2948,7 @@ func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{34}
+	return file_api_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadRecordResponse) GetRecord() *Record {
@@ -2896,7 +2976,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +2988,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3001,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{35}
+	return file_api_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SubscribeRequest) GetAdd() []*ReadRequest {
@@ -2948,7 +3028,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3040,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3053,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{36}
+	return file_api_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SubscribeEvent {
@@ -2997,7 +3077,7 @@ type SubscribeEvent struct {
 
 func (x *SubscribeEvent) Reset() {
 	*x = SubscribeEvent{}
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3089,7 @@ func (x *SubscribeEvent) String() string {
 func (*SubscribeEvent) ProtoMessage() {}
 
 func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3102,7 @@ func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEvent.ProtoReflect.Descriptor instead.
 func (*SubscribeEvent) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{37}
+	return file_api_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SubscribeEvent) GetGroup() string {
@@ -3080,7 +3160,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3172,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3185,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{38}
+	return file_api_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CommandRequest) GetGroup() string {
@@ -3286,7 +3366,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3378,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3391,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{39}
+	return file_api_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Restore) GetId() []byte {
@@ -3354,7 +3434,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3446,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3459,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{40}
+	return file_api_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RestoreStatus) GetId() []byte {
@@ -3414,7 +3494,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3506,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3519,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{41}
+	return file_api_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Skip) GetToOffset() uint64 {
@@ -3460,7 +3540,7 @@ type Truncate struct {
 
 func (x *Truncate) Reset() {
 	*x = Truncate{}
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3552,7 @@ func (x *Truncate) String() string {
 func (*Truncate) ProtoMessage() {}
 
 func (x *Truncate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3565,7 @@ func (x *Truncate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Truncate.ProtoReflect.Descriptor instead.
 func (*Truncate) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{42}
+	return file_api_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Truncate) GetBeforeOffset() uint64 {
@@ -3519,7 +3599,7 @@ type SetCursor struct {
 
 func (x *SetCursor) Reset() {
 	*x = SetCursor{}
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3531,7 +3611,7 @@ func (x *SetCursor) String() string {
 func (*SetCursor) ProtoMessage() {}
 
 func (x *SetCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3624,7 @@ func (x *SetCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursor.ProtoReflect.Descriptor instead.
 func (*SetCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{43}
+	return file_api_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetCursor) GetName() string {
@@ -3584,7 +3664,7 @@ type DeleteCursor struct {
 
 func (x *DeleteCursor) Reset() {
 	*x = DeleteCursor{}
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3676,7 @@ func (x *DeleteCursor) String() string {
 func (*DeleteCursor) ProtoMessage() {}
 
 func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3689,7 @@ func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursor.ProtoReflect.Descriptor instead.
 func (*DeleteCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{44}
+	return file_api_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DeleteCursor) GetName() string {
@@ -3633,7 +3713,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3725,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3738,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{45}
+	return file_api_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -3686,7 +3766,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3778,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3791,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{46}
+	return file_api_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -3744,7 +3824,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +3836,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3769,7 +3849,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{47}
+	return file_api_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Retention) GetUseClusterDefault() bool {
@@ -3818,7 +3898,7 @@ type GetGroupRequest struct {
 
 func (x *GetGroupRequest) Reset() {
 	*x = GetGroupRequest{}
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3830,7 +3910,7 @@ func (x *GetGroupRequest) String() string {
 func (*GetGroupRequest) ProtoMessage() {}
 
 func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3843,7 +3923,7 @@ func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{48}
+	return file_api_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetGroupRequest) GetGroup() string {
@@ -3877,7 +3957,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_api_log_proto_msgTypes[49]
+	mi := &file_api_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3969,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[49]
+	mi := &file_api_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3982,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{49}
+	return file_api_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Cursor) GetName() string {
@@ -3957,7 +4037,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_log_proto_msgTypes[50]
+	mi := &file_api_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3969,7 +4049,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[50]
+	mi := &file_api_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3982,7 +4062,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{50}
+	return file_api_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -4323,15 +4403,26 @@ const file_api_log_proto_rawDesc = "" +
 	"\x0fListKeysRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12%\n" +
-	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\xc4\x02\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\xb4\x02\n" +
 	"\x10ListKeysResponse\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.sidelog.v1.SavedKeyR\x04keys\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12*\n" +
-	"\x11original_group_id\x18\x03 \x01(\x04R\x0foriginalGroupId\x12*\n" +
-	"\x11replaced_group_id\x18\x04 \x01(\x04R\x0freplacedGroupId\x12,\n" +
-	"\x12kept_before_offset\x18\x05 \x01(\x04R\x10keptBeforeOffset\x12\x1b\n" +
-	"\tkept_term\x18\x06 \x01(\x04R\bkeptTerm\x122\n" +
-	"\x15kept_committed_offset\x18\a \x01(\x04R\x13keptCommittedOffset\">\n" +
+	"\x11original_group_id\x18\x03 \x01(\x04R\x0foriginalGroupId\x120\n" +
+	"\tkept_logs\x18\b \x03(\v2\x13.sidelog.v1.KeptLogR\bkeptLogs\x12&\n" +
+	"\fissuer_token\x18\t \x01(\x06H\x00R\vissuerToken\x88\x01\x01\x12(\n" +
+	"\x10last_record_term\x18\n" +
+	" \x01(\x04R\x0elastRecordTermB\x0f\n" +
+	"\r_issuer_tokenJ\x04\b\x04\x10\b\"\xd3\x02\n" +
+	"\aKeptLog\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
+	"\fissuer_token\x18\x02 \x01(\x06R\vissuerToken\x12#\n" +
+	"\rbefore_offset\x18\x03 \x01(\x04R\fbeforeOffset\x12\x1b\n" +
+	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12)\n" +
+	"\x10committed_offset\x18\x05 \x01(\x04R\x0fcommittedOffset\x12X\n" +
+	"\x13end_offsets_by_term\x18\x06 \x03(\v2).sidelog.v1.KeptLog.EndOffsetsByTermEntryR\x10endOffsetsByTerm\x1aC\n" +
+	"\x15EndOffsetsByTermEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\">\n" +
 	"\bSavedKey\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\"\xd3\x02\n" +
@@ -4527,7 +4618,7 @@ func file_api_log_proto_rawDescGZIP() []byte {
 }
 
 var file_api_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_api_log_proto_goTypes = []any{
 	(Consistency)(0),             // 0: sidelog.v1.Consistency
 	(ImportCheck_State)(0),       // 1: sidelog.v1.ImportCheck.State
@@ -4558,32 +4649,34 @@ var file_api_log_proto_goTypes = []any{
 	(*LookupStreamResponse)(nil), // 26: sidelog.v1.LookupStreamResponse
 	(*ListKeysRequest)(nil),      // 27: sidelog.v1.ListKeysRequest
 	(*ListKeysResponse)(nil),     // 28: sidelog.v1.ListKeysResponse
-	(*SavedKey)(nil),             // 29: sidelog.v1.SavedKey
-	(*Record)(nil),               // 30: sidelog.v1.Record
-	(*ReadRequest)(nil),          // 31: sidelog.v1.ReadRequest
-	(*ReadResponse)(nil),         // 32: sidelog.v1.ReadResponse
-	(*FindOffsetRequest)(nil),    // 33: sidelog.v1.FindOffsetRequest
-	(*FindOffsetResponse)(nil),   // 34: sidelog.v1.FindOffsetResponse
-	(*ReadRecordRequest)(nil),    // 35: sidelog.v1.ReadRecordRequest
-	(*ReadRecordResponse)(nil),   // 36: sidelog.v1.ReadRecordResponse
-	(*SubscribeRequest)(nil),     // 37: sidelog.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),    // 38: sidelog.v1.SubscribeResponse
-	(*SubscribeEvent)(nil),       // 39: sidelog.v1.SubscribeEvent
-	(*CommandRequest)(nil),       // 40: sidelog.v1.CommandRequest
-	(*Restore)(nil),              // 41: sidelog.v1.Restore
-	(*RestoreStatus)(nil),        // 42: sidelog.v1.RestoreStatus
-	(*Skip)(nil),                 // 43: sidelog.v1.Skip
-	(*Truncate)(nil),             // 44: sidelog.v1.Truncate
-	(*SetCursor)(nil),            // 45: sidelog.v1.SetCursor
-	(*DeleteCursor)(nil),         // 46: sidelog.v1.DeleteCursor
-	(*Fence)(nil),                // 47: sidelog.v1.Fence
-	(*Seal)(nil),                 // 48: sidelog.v1.Seal
-	(*Retention)(nil),            // 49: sidelog.v1.Retention
-	(*GetGroupRequest)(nil),      // 50: sidelog.v1.GetGroupRequest
-	(*Cursor)(nil),               // 51: sidelog.v1.Cursor
-	(*GroupStatus)(nil),          // 52: sidelog.v1.GroupStatus
-	(*Error)(nil),                // 53: sidelog.v1.Error
-	(*Snapshot)(nil),             // 54: sidelog.v1.Snapshot
+	(*KeptLog)(nil),              // 29: sidelog.v1.KeptLog
+	(*SavedKey)(nil),             // 30: sidelog.v1.SavedKey
+	(*Record)(nil),               // 31: sidelog.v1.Record
+	(*ReadRequest)(nil),          // 32: sidelog.v1.ReadRequest
+	(*ReadResponse)(nil),         // 33: sidelog.v1.ReadResponse
+	(*FindOffsetRequest)(nil),    // 34: sidelog.v1.FindOffsetRequest
+	(*FindOffsetResponse)(nil),   // 35: sidelog.v1.FindOffsetResponse
+	(*ReadRecordRequest)(nil),    // 36: sidelog.v1.ReadRecordRequest
+	(*ReadRecordResponse)(nil),   // 37: sidelog.v1.ReadRecordResponse
+	(*SubscribeRequest)(nil),     // 38: sidelog.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 39: sidelog.v1.SubscribeResponse
+	(*SubscribeEvent)(nil),       // 40: sidelog.v1.SubscribeEvent
+	(*CommandRequest)(nil),       // 41: sidelog.v1.CommandRequest
+	(*Restore)(nil),              // 42: sidelog.v1.Restore
+	(*RestoreStatus)(nil),        // 43: sidelog.v1.RestoreStatus
+	(*Skip)(nil),                 // 44: sidelog.v1.Skip
+	(*Truncate)(nil),             // 45: sidelog.v1.Truncate
+	(*SetCursor)(nil),            // 46: sidelog.v1.SetCursor
+	(*DeleteCursor)(nil),         // 47: sidelog.v1.DeleteCursor
+	(*Fence)(nil),                // 48: sidelog.v1.Fence
+	(*Seal)(nil),                 // 49: sidelog.v1.Seal
+	(*Retention)(nil),            // 50: sidelog.v1.Retention
+	(*GetGroupRequest)(nil),      // 51: sidelog.v1.GetGroupRequest
+	(*Cursor)(nil),               // 52: sidelog.v1.Cursor
+	(*GroupStatus)(nil),          // 53: sidelog.v1.GroupStatus
+	nil,                          // 54: sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	(*Error)(nil),                // 55: sidelog.v1.Error
+	(*Snapshot)(nil),             // 56: sidelog.v1.Snapshot
 }
 var file_api_log_proto_depIdxs = []int32{
 	3,  // 0: sidelog.v1.AppendOptions.producer:type_name -> sidelog.v1.Producer
@@ -4591,7 +4684,7 @@ var file_api_log_proto_depIdxs = []int32{
 	6,  // 2: sidelog.v1.AppendOptions.stream:type_name -> sidelog.v1.StreamPosition
 	2,  // 3: sidelog.v1.AppendRequest.records:type_name -> sidelog.v1.NewRecord
 	4,  // 4: sidelog.v1.AppendRequest.options:type_name -> sidelog.v1.AppendOptions
-	53, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
+	55, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
 	8,  // 6: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
 	9,  // 7: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
 	13, // 8: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
@@ -4605,68 +4698,70 @@ var file_api_log_proto_depIdxs = []int32{
 	22, // 16: sidelog.v1.CheckImportRequest.files:type_name -> sidelog.v1.ImportQuery
 	5,  // 17: sidelog.v1.ImportQuery.file:type_name -> sidelog.v1.ImportFile
 	24, // 18: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
-	52, // 19: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
+	53, // 19: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
 	1,  // 20: sidelog.v1.ImportCheck.state:type_name -> sidelog.v1.ImportCheck.State
 	9,  // 21: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
 	5,  // 22: sidelog.v1.ImportCheck.saved_as:type_name -> sidelog.v1.ImportFile
 	24, // 23: sidelog.v1.ImportCheck.same_fingerprint:type_name -> sidelog.v1.ImportCheck
 	7,  // 24: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
 	7,  // 25: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
-	29, // 26: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
-	52, // 27: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
-	0,  // 28: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
-	30, // 29: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
-	0,  // 30: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
-	0,  // 31: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
-	30, // 32: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
-	31, // 33: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
-	39, // 34: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
-	32, // 35: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
-	53, // 36: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
-	44, // 37: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
-	45, // 38: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
-	46, // 39: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
-	47, // 40: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
-	48, // 41: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
-	49, // 42: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
-	43, // 43: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
-	41, // 44: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
-	0,  // 45: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
-	51, // 46: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
-	54, // 47: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
-	49, // 48: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
-	42, // 49: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
-	8,  // 50: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
-	10, // 51: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
-	12, // 52: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
-	19, // 53: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
-	21, // 54: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
-	25, // 55: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
-	27, // 56: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
-	31, // 57: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
-	33, // 58: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
-	35, // 59: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
-	37, // 60: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
-	40, // 61: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
-	50, // 62: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
-	9,  // 63: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
-	11, // 64: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
-	16, // 65: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
-	20, // 66: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
-	23, // 67: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
-	26, // 68: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
-	28, // 69: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
-	32, // 70: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
-	34, // 71: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
-	36, // 72: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
-	38, // 73: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
-	52, // 74: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
-	52, // 75: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
-	63, // [63:76] is the sub-list for method output_type
-	50, // [50:63] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	30, // 26: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
+	53, // 27: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
+	29, // 28: sidelog.v1.ListKeysResponse.kept_logs:type_name -> sidelog.v1.KeptLog
+	54, // 29: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	0,  // 30: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
+	31, // 31: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
+	0,  // 32: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
+	0,  // 33: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
+	31, // 34: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
+	32, // 35: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
+	40, // 36: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
+	33, // 37: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
+	55, // 38: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
+	45, // 39: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
+	46, // 40: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
+	47, // 41: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
+	48, // 42: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
+	49, // 43: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
+	50, // 44: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
+	44, // 45: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
+	42, // 46: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
+	0,  // 47: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
+	52, // 48: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
+	56, // 49: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
+	50, // 50: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
+	43, // 51: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
+	8,  // 52: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
+	10, // 53: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
+	12, // 54: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
+	19, // 55: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
+	21, // 56: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
+	25, // 57: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
+	27, // 58: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
+	32, // 59: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
+	34, // 60: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
+	36, // 61: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
+	38, // 62: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
+	41, // 63: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
+	51, // 64: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
+	9,  // 65: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
+	11, // 66: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
+	16, // 67: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
+	20, // 68: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
+	23, // 69: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
+	26, // 70: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
+	28, // 71: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
+	33, // 72: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
+	35, // 73: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
+	37, // 74: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
+	39, // 75: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
+	53, // 76: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
+	53, // 77: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
+	65, // [65:78] is the sub-list for method output_type
+	52, // [52:65] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_api_log_proto_init() }
@@ -4691,8 +4786,9 @@ func file_api_log_proto_init() {
 	}
 	file_api_log_proto_msgTypes[20].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[28].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[38].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[39].OneofWrappers = []any{
 		(*CommandRequest_Truncate)(nil),
 		(*CommandRequest_SetCursor)(nil),
 		(*CommandRequest_DeleteCursor)(nil),
@@ -4702,14 +4798,14 @@ func file_api_log_proto_init() {
 		(*CommandRequest_Skip)(nil),
 		(*CommandRequest_Restore)(nil),
 	}
-	file_api_log_proto_msgTypes[50].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_log_proto_rawDesc), len(file_api_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -18,6 +18,11 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*api.ClusterStatus, erro
 	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.GetClusterStatus, &api.GetClusterStatusRequest{})
 }
 
+// GetClusterStatusWithHistory is GetClusterStatus with GroupIdHistory, by which a backup tells a deleted group from a lost one.
+func (c *Client) GetClusterStatusWithHistory(ctx context.Context) (*api.ClusterStatus, error) {
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.GetClusterStatus, &api.GetClusterStatusRequest{IncludeGroupIdHistory: true})
+}
+
 // GetOverview is GetClusterStatus with the operator's overview. It needs no quorum: MetaLeader is then empty.
 // A node of an earlier release fails with CODE_UPGRADE_REQUIRED.
 func (c *Client) GetOverview(ctx context.Context) (*api.ClusterStatus, error) {

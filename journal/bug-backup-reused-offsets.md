@@ -11,7 +11,12 @@ succeeded without `--accept-replaced`, and `prune` removed the last copy of the 
 An independent model reviewer showed that a deposed leader's overwritten records counted too. If the kept log ends before the backup's term, only its committed records count.
 The same reviewer found a right backup refused, because the node had not yet learned of version 4; its required version now decides (`node.TestCloneDescribesItsRecoveryBeforeTheNodeLearnsOfVersion4`).
 
-**Cost.** If a group has truncated saved offsets after two recoveries, or after one by an earlier release or from a deposed leader, its next backup can need
-`--accept-replaced` (`TestBackupAcceptsATruncatedGroupAfterTwoCompleteRecoveries`, which is expected to fail).
+**False refusals.** Independent model reviewers then found groups refused that had lost nothing. After two recoveries, only the second was stored; a group now keeps the last 16.
+After one from a deposed leader, the stored commit index lagged by a record. A backup now saves the term of its last record, and a recovery the end offset of each of its last 8 terms:
+two logs agree through their common entries of one term. Accepting any term from the last record's on would be wrong, because a leader of a later term can lack a record that commits after it.
+Unverified offsets no longer count as kept.
 
-**Tests.** `sidelog.TestBackupTellsReusedOffsetsFromTruncatedRecords` and `TestBackupRefusesARecoveredGroupThatTruncatedOverwrittenRecords`.
+**Cost.** A truncation of saved offsets still needs `--accept-replaced` after a recovery by an earlier release, or after one from a deposed leader if the copy has no term.
+
+**Tests.** `sidelog.TestBackupTellsReusedOffsetsFromTruncatedRecords`, `TestBackupRefusesARecoveredGroupThatTruncatedOverwrittenRecords`, `TestBackupAcceptsATruncatedGroupAfterTwoCompleteRecoveries`,
+`TestBackupAcceptsATruncatedGroupThatWasRecoveredFromADeposedLeader` and `backup.TestFindRecoveredEnd`.

@@ -14,7 +14,6 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // replaceWithEmptyNodes restarts the nodes without their data.
@@ -170,7 +169,29 @@ func TestBackupAcceptsATruncatedGroupAfterTwoCompleteRecoveries(t *testing.T) {
 	}
 	require.Equal(t, "saved\n", sh.run("read", "g"))
 	sh.run("truncate", "g", "--before", "1")
-	_, stderr, violation := sh.tryRun("backup", directory)
-	knownbug.ExpectFailure(t, "A backup can refuse a recovered group that has lost nothing", violation)
-	require.Contains(t, stderr, "may lack its records")
+	sh.run("backup", directory)
+}
+
+func TestBackupAcceptsATruncatedGroupThatWasRecoveredFromADeposedLeader(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	directory := t.TempDir()
+	sh.run("group", "create", "g")
+	sh.withInput("saved").run("append", "g")
+	waitForReplicas(t, sh, "g")
+	deposed := cluster.FindNode(sh.getGroupStatus("g").Leader)
+	others := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *devcluster.Node) bool { return node == deposed })
+	// The leader must sync this record, and is killed before it stores the commit index.
+	require.NoError(t, others[0].Pause())
+	sh.withInput("last").run("append", "g", "--addr", deposed.Address)
+	devtest.KillNodes(t, deposed)
+	require.NoError(t, others[0].Resume())
+	sh.run("backup", directory)
+	replaceWithEmptyNodes(t, others...)
+	devtest.StartNodes(t, deposed)
+	sh.run("recover", "meta", "--accept-data-loss")
+	sh.run("recover", "group", "--all", "--accept-data-loss")
+	require.Equal(t, "saved\nlast\n", sh.run("read", "g"))
+	sh.run("truncate", "g", "--before", "2")
+	sh.run("backup", directory)
 }

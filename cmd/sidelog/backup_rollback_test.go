@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,9 +12,14 @@ import (
 	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
-// rollBackAfterBackup saves the groups lost-1 and lost-2, and returns all nodes to copies from before their creation.
 func rollBackAfterBackup(t *testing.T) (_ shell, directory string) {
 	sh, cluster := startCluster(t, devcluster.Config{})
+	return sh, rollBackCluster(sh, cluster)
+}
+
+// rollBackCluster saves the groups lost-1 and lost-2, and returns all nodes to copies from before their creation.
+func rollBackCluster(sh shell, cluster *devcluster.Cluster) (directory string) {
+	t := sh.t
 	directory = t.TempDir()
 	sh.run("group", "create", "kept")
 	require.NoError(t, cluster.Stop())
@@ -32,7 +36,7 @@ func rollBackAfterBackup(t *testing.T) (_ shell, directory string) {
 		require.NoError(t, node.RestoreCopy(devcluster.RestoreByRename))
 	}
 	devtest.StartNodes(t, cluster.Nodes...)
-	return sh, directory
+	return directory
 }
 
 func TestBackupKeepsGroupsThatARollbackHasLost(t *testing.T) {
@@ -139,21 +143,26 @@ func TestBackupAfterARollbackAndTheDeletionOfAReusedID(t *testing.T) {
 	sh, directory := rollBackAfterBackup(t)
 	sh.run("group", "create", "takes-the-id")
 	sh.run("group", "delete", "takes-the-id")
-	sh.requireFailure("generation 2 is partial", "backup", directory)
-	var violation error
-	if !strings.Contains(sh.run("generation", "list", directory, "--generation", "2"), "lost-1") {
-		violation = errors.New("generation 2 lacks the group lost-1, which nobody deleted")
-	}
-	knownbug.ExpectFailure(t, "A group that a rollback has lost can count as deleted", violation)
+	sh.requireFailure("2 failed: lost-1 lost-2", "backup", directory)
+	require.Contains(t, sh.run("generation", "list", directory, "--generation", "2"), "lost-1")
 }
 
 func TestBackupAfterARollbackAndTheTruncationOfAReusedID(t *testing.T) {
 	t.Parallel()
 	sh, directory := rollBackAfterBackup(t)
 	createTruncatedReplacement(sh)
+	sh.requireFailure("restore that one", "backup", directory, "lost-1")
+}
+
+func TestBackupAfterARollbackAtVersion3(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.StartVersion3Cluster(t)
+	sh := shell{t: t, addresses: cluster.Addresses()}
+	directory := rollBackCluster(sh, cluster)
+	createTruncatedReplacement(sh)
 	var violation error
 	if _, _, err := sh.tryRun("backup", directory, "lost-1"); err == nil {
 		violation = errors.New("backup took another group with the name and the ID of lost-1 for its continuation")
 	}
-	knownbug.ExpectFailure(t, "A group that a rollback has lost can count as deleted", violation)
+	knownbug.ExpectFailure(t, "A group that was last saved before cluster version 4, and that a rollback has lost, can count as deleted", violation)
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/backup/backuppb"
@@ -31,14 +32,16 @@ func (s *groupSaver) checkContinuation(ctx context.Context, previous *copyReader
 	// Only a descendant can have truncated the saved records that it lacks. A recovery that loses the first records leaves none.
 	// One that loses later records issues their offsets again, so it must have kept the saved ones that the group now lacks.
 	truncatedEnd := min(status.FirstOffset, former.NextOffset)
-	hadTruncatedRecords := former.GroupId == status.GroupId || truncatedEnd <= former.FirstOffset || s.findRecoveredEnd(former) >= truncatedEnd
-	isDescendant := (!isLost && hadTruncatedRecords && getOriginalGroupID(previous.saved) == getOriginalGroupID(saved)) || bytes.Equal(status.Restore.GetId(), previous.computeRestoreID())
+	isSameGroup := s.isSameGroup(former)
+	hasReusedID := !isSameGroup && former.GroupId == status.GroupId
+	hadTruncatedRecords := isSameGroup || truncatedEnd <= former.FirstOffset || findRecoveredEnd(former, s.lastKeyPage.KeptLogs) >= truncatedEnd
+	isDescendant := (!isLost && !hasReusedID && hadTruncatedRecords && getOriginalGroupID(previous.saved) == getOriginalGroupID(saved)) || bytes.Equal(status.Restore.GetId(), previous.computeRestoreID())
 	holdsSavedRange := status.FirstOffset <= former.FirstOffset && former.FirstOffset < former.NextOffset
 	if status.NextOffset < former.NextOffset || (!isDescendant && !holdsSavedRange) {
 		return continuationBroken, nil
 	}
 	// A recovery or a restore can replace any record. One group's log changes only at its end, if disk images roll it back.
-	isSameGroup, fromOffset := former.GroupId == status.GroupId, max(former.FirstOffset, status.FirstOffset)
+	fromOffset := max(former.FirstOffset, status.FirstOffset)
 	if isSameGroup {
 		fromOffset = max(fromOffset, former.NextOffset-1)
 	}
@@ -64,16 +67,26 @@ func (s *groupSaver) checkContinuation(ctx context.Context, previous *copyReader
 	return continuationAccepted, nil // A damaged copy of the same group is fetched again.
 }
 
-// findRecoveredEnd returns the offset before which the group's latest recovery provably kept the records of the saved status former.
-func (s *groupSaver) findRecoveredEnd(former *api.GroupStatus) uint64 {
-	switch page := s.lastKeyPage; {
-	case page.ReplacedGroupId != former.GroupId:
+func (s *groupSaver) isSameGroup(former *api.GroupStatus) bool {
+	return isSavedGroup(former, s.lastKeyPage.Status.GroupId, s.lastKeyPage.GetIssuerToken())
+}
+
+// findRecoveredEnd returns the offset before which the recoveries of keptLogs provably kept the records of the saved status former.
+func findRecoveredEnd(former *api.GroupStatus, keptLogs []*api.KeptLog) uint64 {
+	index := slices.IndexFunc(keptLogs, func(kept *api.KeptLog) bool { return isSavedGroup(former, kept.GroupId, kept.IssuerToken) })
+	if index < 0 {
 		return 0
-	case page.KeptTerm < former.Term:
-		return min(page.KeptBeforeOffset, page.KeptCommittedOffset)
-	default:
-		return page.KeptBeforeOffset
 	}
+	endOffset := former.NextOffset
+	if first := keptLogs[index]; first.LastTerm < former.Term {
+		// Two logs agree through their common entries of one term. A later term below former.Term proves nothing: its leader may have lacked the saved records.
+		endOffset = max(first.CommittedOffset, first.EndOffsetsByTerm[loadIdentity(former).GetLastRecordTerm()])
+	}
+	// A recovery commits all that it keeps, so the next one finds no other records at those offsets.
+	for _, kept := range keptLogs[index:] {
+		endOffset = min(endOffset, kept.BeforeOffset)
+	}
+	return endOffset
 }
 
 func getOriginalGroupID(saved *backuppb.GroupCopy) uint64 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/backup/backuppb"
@@ -22,7 +23,7 @@ func (r *saveRun) dropDeletedGroups(ctx context.Context) GroupErrors {
 		return failures
 	}
 	// An ID that is issued between the two requests is in the listing.
-	cluster, err := callWithTimeout(ctx, r.options.Timeout, r.client.GetClusterStatus)
+	cluster, err := callWithTimeout(ctx, r.options.Timeout, r.client.GetClusterStatusWithHistory)
 	var listedIDs map[uint64]bool
 	if err == nil {
 		listedIDs, err = callWithTimeout(ctx, r.options.Timeout, r.listGroupIDs)
@@ -41,13 +42,28 @@ func (r *saveRun) dropDeletedGroups(ctx context.Context) GroupErrors {
 			failures[name] = errors.New("the meta leader runs an earlier release, which cannot tell its deletion from its loss; finish the upgrade, or pass --accept-replaced to leave it out")
 		case getMetaGeneration(saved) < cluster.MetaGeneration:
 			failures[name] = errors.New("the recovered meta group does not list it, so it may have been lost; restore it, or pass --accept-replaced to leave it out")
-		case saved.Generation != format1Generation && (listedIDs[groupID] || groupID >= cluster.NextGroupId):
+		case saved.Generation != format1Generation && (listedIDs[groupID] || !hasHeldGroup(cluster, saved.Status)):
 			failures[name] = errors.Join(errUnknownToCatalog, r.directory.writeLossMarker(name))
 		default:
 			delete(r.copies, name)
 		}
 	}
 	return failures
+}
+
+// hasHeldGroup reports whether the catalog, which lacks the saved group, has a record of it.
+func hasHeldGroup(cluster *api.ClusterStatus, saved *api.GroupStatus) bool {
+	groupID, history := saved.GetGroupId(), cluster.GroupIdHistory
+	if catalog.IsInherited(groupID, cluster.NextGroupId) {
+		_, isDeleted := slices.BinarySearch(history.GetDeletedInheritedIds(), groupID)
+		return isDeleted
+	}
+	var issuerToken uint64
+	ranges := history.GetRanges()
+	if count := sort.Search(len(ranges), func(index int) bool { return ranges[index].FirstGroupId > groupID }); count > 0 {
+		issuerToken = ranges[count-1].IssuerToken
+	}
+	return groupID < cluster.NextGroupId && isSavedGroup(saved, groupID, issuerToken)
 }
 
 // listGroupIDs returns the IDs of all groups that the caller may list. A rolled-back catalog issues IDs again.

@@ -41,7 +41,7 @@ type groupSaver struct {
 	dataPath string
 	// checkedGroupID is the group that loadPreviousCopy last accepted.
 	checkedGroupID uint64
-	// lastKeyPage describes the group's latest recovery.
+	// lastKeyPage describes the group's identity and recoveries.
 	lastKeyPage *api.ListKeysResponse
 	// reusable holds segments of this very log, from the previous copy or the previous attempt.
 	reusable []*backuppb.Segment
@@ -147,6 +147,7 @@ func (s *groupSaver) saveKeys(ctx context.Context, saved *backuppb.GroupCopy, pa
 		}
 		if saved.Status, saved.OriginalGroupId = page.Status, page.OriginalGroupId; saved.Status != nil {
 			s.lastKeyPage = page
+			saveIdentity(page)
 			break
 		}
 		if page, err = s.group.ListKeys(ctx, afterSequence); err != nil {
@@ -183,7 +184,7 @@ func (s *groupSaver) loadPreviousCopy(ctx context.Context, saved *backuppb.Group
 		if relation, err = s.checkContinuation(ctx, reader, saved, isLost); err != nil {
 			return err
 		}
-	} else if former.NextOffset == 0 || (!isLost && former.GroupId == status.GroupId && former.NextOffset <= status.NextOffset) {
+	} else if former.NextOffset == 0 || (!isLost && s.isSameGroup(former) && former.NextOffset <= status.NextOffset) {
 		relation = continuationAccepted
 	}
 	if relation == continuationSameLog {

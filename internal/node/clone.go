@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -22,6 +24,7 @@ const (
 	cloneWriteBytes     = 4 << 20
 	cloneWriteItemCount = 1024
 	cloneChunkCount     = 2
+	maxKeptTermCount    = 8
 )
 
 // GetTombstone returns the highest removed replica ID of the group, or 0.
@@ -109,6 +112,8 @@ type cloner struct {
 	// payload is pinned from StagePayload until the next AppendEntry.
 	payload                        *sidestore.Payload
 	unsavedBytes, unsavedItemCount int
+	// endOffsetsByTerm is as in api.KeptLog.
+	endOffsetsByTerm map[uint64]uint64
 }
 
 func (c *cloner) createReplica(ctx context.Context) (*api.RecoverGroupResponse, error) {
@@ -116,7 +121,7 @@ func (c *cloner) createReplica(ctx context.Context) (*api.RecoverGroupResponse, 
 	if _, err := c.workers.getSummary(ctx, groupID); member == nil || api.GetCode(err) != api.Code_CODE_REPLICA_NOT_FOUND {
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %d is not a new group with a member on %s", groupID, c.address)
 	}
-	c.log = c.store.NewLog(groupID, member.ReplicaId)
+	c.log, c.endOffsetsByTerm = c.store.NewLog(groupID, member.ReplicaId), map[uint64]uint64{}
 	result, err := c.sources.Merge(ctx, c.source, c.request, c)
 	// A changed source explains any other error.
 	if err = cmp.Or(c.checkSource(ctx), err); err == nil {
@@ -140,8 +145,7 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 	}
 	// A recovery can start one report before this node learns that the version is active.
 	if c.cluster.GetRequiredVersion() >= pb.ClusterVersion4 {
-		checkpoint.State.ReplacedGroupId, checkpoint.State.KeptBeforeOffset = c.request.SourceGroupId, result.Report.FindFirstPlaceholder()
-		checkpoint.State.KeptTerm, checkpoint.State.KeptCommittedOffset = c.source.LastTerm, result.Report.CommittedOffset
+		checkpoint.State.AddKeptLog(c.describeKeptLog(result.Report))
 	}
 	// The loss of the first records looks like a truncation, so the group disowns its origin, whose backup may hold them (I13).
 	if lost := result.Report.LostOffsets; len(lost) > 0 && lost[0].FirstOffset < result.Report.FirstOffset {
@@ -173,6 +177,17 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 		}
 	})
 	return err
+}
+
+func (c *cloner) describeKeptLog(report *api.RecoverGroupResponse) *api.KeptLog {
+	kept := &api.KeptLog{
+		GroupId: c.request.SourceGroupId, IssuerToken: c.source.Group.GetIssuerToken(), BeforeOffset: report.FindFirstPlaceholder(),
+		LastTerm: c.source.LastTerm, CommittedOffset: report.CommittedOffset, EndOffsetsByTerm: c.endOffsetsByTerm,
+	}
+	if unverified := report.UnverifiedOffsets; unverified.GetFirstOffset() < unverified.GetNextOffset() {
+		kept.BeforeOffset = min(kept.BeforeOffset, unverified.FirstOffset)
+	}
+	return kept
 }
 
 // checkSource fails if the source's log has changed, which only a leader can cause.
@@ -238,6 +253,7 @@ func (c *cloner) fetchPayload(ctx context.Context, entry *logstore.Entry) (*side
 }
 
 func (c *cloner) AppendEntry(entry *logstore.RaftEntry) error {
+	firstOffset := c.log.GetLast().NextOffset
 	err := c.log.Append([]*logstore.RaftEntry{entry})
 	if c.payload != nil {
 		c.payload.Discard()
@@ -245,6 +261,11 @@ func (c *cloner) AppendEntry(entry *logstore.RaftEntry) error {
 	}
 	if err != nil {
 		return err
+	}
+	if last := c.log.GetLast(); last.NextOffset > firstOffset {
+		if c.endOffsetsByTerm[last.Term] = last.NextOffset; len(c.endOffsetsByTerm) > maxKeptTermCount {
+			delete(c.endOffsetsByTerm, slices.Min(slices.Collect(maps.Keys(c.endOffsetsByTerm))))
+		}
 	}
 	return c.commitIfFull(len(entry.Data))
 }

@@ -181,6 +181,6 @@ func TestCloneDescribesItsRecoveryBeforeTheNodeLearnsOfVersion4(t *testing.T) {
 		require.NoError(t, err)
 		page, err := clone.getLeader().ListKeys(t.Context(), &api.ListKeysRequest{GroupId: clone.id})
 		require.NoError(t, err)
-		require.Equal(t, []uint64{g.id, 1}, []uint64{page.ReplacedGroupId, page.KeptBeforeOffset})
+		require.Equal(t, []uint64{g.id, 1}, []uint64{page.KeptLogs[0].GroupId, page.KeptLogs[0].BeforeOffset})
 	})
 }

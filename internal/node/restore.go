@@ -7,6 +7,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 const (
@@ -38,14 +39,29 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 		})
 	}
 	if err == nil && sizeBytes < keyPageBytes {
-		page.OriginalGroupId, page.ReplacedGroupId, page.KeptBeforeOffset = view.OriginalGroupID, view.ReplacedGroupID, view.KeptBeforeOffset
-		page.KeptTerm, page.KeptCommittedOffset = view.KeptTerm, view.KeptCommittedOffset
+		page.OriginalGroupId, page.KeptLogs = view.OriginalGroupID, view.KeptLogs
+		if token := view.Descriptor.IssuerToken; token != 0 || n.GetClusterVersion() >= pb.ClusterVersion4 {
+			page.IssuerToken, page.LastRecordTerm = &token, n.findLastRecordTerm(ctx, view)
+		}
 		page.Status, err = n.makeBackupStatus(view)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return page, nil
+}
+
+// findLastRecordTerm returns 0 if the record is truncated or unreadable. A backup then has one proof of a continuation less.
+func (n *Node) findLastRecordTerm(ctx context.Context, view *replica.View) (term uint64) {
+	if nextOffset := getNextOffset(view); nextOffset > view.FirstOffset {
+		_ = n.reader.readStore(func() error {
+			return n.visitRecords(ctx, view, nextOffset-1, func(entry *logstore.Entry, _ logstore.Record) bool {
+				term = entry.Term
+				return false
+			})
+		})
+	}
+	return term
 }
 
 // makeBackupStatus returns a status that release 9e0eb49 can store whole. That release

@@ -223,8 +223,10 @@ type Descriptor struct {
 	DemotedStoreId uint64 `protobuf:"fixed64,10,opt,name=demoted_store_id,json=demotedStoreId,proto3" json:"demoted_store_id,omitempty"`
 	// The groups that recoveries have replaced to make this one, oldest first. It needs cluster version 4.
 	AncestorGroupIds []uint64 `protobuf:"varint,11,rep,packed,name=ancestor_group_ids,json=ancestorGroupIds,proto3" json:"ancestor_group_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// That of the sidelog.v1.GroupIDRange with group_id, or 0 for a group from before cluster version 4.
+	IssuerToken   uint64 `protobuf:"fixed64,30,opt,name=issuer_token,json=issuerToken,proto3" json:"issuer_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -304,6 +306,13 @@ func (x *Descriptor) GetAncestorGroupIds() []uint64 {
 		return x.AncestorGroupIds
 	}
 	return nil
+}
+
+func (x *Descriptor) GetIssuerToken() uint64 {
+	if x != nil {
+		return x.IssuerToken
+	}
+	return 0
 }
 
 type MembershipChange struct {
@@ -1558,7 +1567,9 @@ type GroupState struct {
 	FenceOffset *uint64 `protobuf:"varint,42,opt,name=fence_offset,json=fenceOffset,proto3,oneof" json:"fence_offset,omitempty"`
 	// A deletion that began at a lower catalog version is refused. It needs cluster version 4.
 	MinDeletionVersion uint64 `protobuf:"varint,43,opt,name=min_deletion_version,json=minDeletionVersion,proto3" json:"min_deletion_version,omitempty"`
-	// As in sidelog.v1.ListKeysResponse. All need cluster version 4.
+	// As in sidelog.v1.ListKeysResponse. It needs cluster version 4.
+	KeptLogs []*api.KeptLog `protobuf:"bytes,60,rep,name=kept_logs,json=keptLogs,proto3" json:"kept_logs,omitempty"`
+	// The only KeptLog of a state without kept_logs. They are read, and no longer written.
 	ReplacedGroupId     uint64 `protobuf:"varint,44,opt,name=replaced_group_id,json=replacedGroupId,proto3" json:"replaced_group_id,omitempty"`
 	KeptBeforeOffset    uint64 `protobuf:"varint,45,opt,name=kept_before_offset,json=keptBeforeOffset,proto3" json:"kept_before_offset,omitempty"`
 	KeptTerm            uint64 `protobuf:"varint,46,opt,name=kept_term,json=keptTerm,proto3" json:"kept_term,omitempty"`
@@ -1749,6 +1760,13 @@ func (x *GroupState) GetMinDeletionVersion() uint64 {
 		return x.MinDeletionVersion
 	}
 	return 0
+}
+
+func (x *GroupState) GetKeptLogs() []*api.KeptLog {
+	if x != nil {
+		return x.KeptLogs
+	}
+	return nil
 }
 
 func (x *GroupState) GetReplacedGroupId() uint64 {
@@ -2813,7 +2831,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\x85\x02\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"\xa8\x02\n" +
 	"\n" +
 	"Descriptor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
@@ -2823,7 +2841,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12(\n" +
 	"\x10demoted_store_id\x18\n" +
 	" \x01(\x06R\x0edemotedStoreId\x12,\n" +
-	"\x12ancestor_group_ids\x18\v \x03(\x04R\x10ancestorGroupIds\"\x82\x02\n" +
+	"\x12ancestor_group_ids\x18\v \x03(\x04R\x10ancestorGroupIds\x12!\n" +
+	"\fissuer_token\x18\x1e \x01(\x06R\vissuerToken\"\x82\x02\n" +
 	"\x10MembershipChange\x12;\n" +
 	"\x04kind\x18\x01 \x01(\x0e2'.sidelog.internal.MembershipChange.KindR\x04kind\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12)\n" +
@@ -2934,7 +2953,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12 \n" +
 	"\ftime_unix_ms\x18\x05 \x01(\x03R\n" +
 	"timeUnixMs\x128\n" +
-	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xf2\b\n" +
+	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xa4\t\n" +
 	"\n" +
 	"GroupState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
@@ -2962,7 +2981,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0fsetting_changes\x18( \x03(\v2\x1f.sidelog.internal.SettingChangeR\x0esettingChanges\x12:\n" +
 	"\x19forgotten_setting_version\x18) \x01(\x04R\x17forgottenSettingVersion\x12&\n" +
 	"\ffence_offset\x18* \x01(\x04H\x00R\vfenceOffset\x88\x01\x01\x120\n" +
-	"\x14min_deletion_version\x18+ \x01(\x04R\x12minDeletionVersion\x12*\n" +
+	"\x14min_deletion_version\x18+ \x01(\x04R\x12minDeletionVersion\x120\n" +
+	"\tkept_logs\x18< \x03(\v2\x13.sidelog.v1.KeptLogR\bkeptLogs\x12*\n" +
 	"\x11replaced_group_id\x18, \x01(\x04R\x0freplacedGroupId\x12,\n" +
 	"\x12kept_before_offset\x18- \x01(\x04R\x10keptBeforeOffset\x12\x1b\n" +
 	"\tkept_term\x18. \x01(\x04R\bkeptTerm\x122\n" +
@@ -3136,6 +3156,7 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*api.Fence)(nil),          // 33: sidelog.v1.Fence
 	(*api.Retention)(nil),      // 34: sidelog.v1.Retention
 	(*api.Snapshot)(nil),       // 35: sidelog.v1.Snapshot
+	(*api.KeptLog)(nil),        // 36: sidelog.v1.KeptLog
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
 	2,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
@@ -3166,30 +3187,31 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	19, // 25: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
 	31, // 26: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
 	18, // 27: sidelog.internal.GroupState.setting_changes:type_name -> sidelog.internal.SettingChange
-	17, // 28: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
-	3,  // 29: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
-	3,  // 30: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
-	12, // 31: sidelog.internal.Checkpoint.applied:type_name -> sidelog.internal.Position
-	15, // 32: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	29, // 33: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
-	30, // 34: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
-	12, // 35: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
-	3,  // 36: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
-	17, // 37: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
-	21, // 38: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
-	3,  // 39: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
-	21, // 40: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
-	16, // 41: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
-	17, // 42: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
-	3,  // 43: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	26, // 44: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
-	0,  // 45: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
-	28, // 46: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	36, // 28: sidelog.internal.GroupState.kept_logs:type_name -> sidelog.v1.KeptLog
+	17, // 29: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
+	3,  // 30: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
+	3,  // 31: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
+	12, // 32: sidelog.internal.Checkpoint.applied:type_name -> sidelog.internal.Position
+	15, // 33: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
+	29, // 34: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	30, // 35: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	12, // 36: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
+	3,  // 37: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
+	17, // 38: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
+	21, // 39: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
+	3,  // 40: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
+	21, // 41: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
+	16, // 42: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
+	17, // 43: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
+	3,  // 44: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	26, // 45: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
+	0,  // 46: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
+	28, // 47: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }

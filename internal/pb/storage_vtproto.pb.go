@@ -51,6 +51,7 @@ func (m *Descriptor) CloneVT() *Descriptor {
 	r.NextReplicaId = m.NextReplicaId
 	r.Index = m.Index
 	r.DemotedStoreId = m.DemotedStoreId
+	r.IssuerToken = m.IssuerToken
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -627,6 +628,17 @@ func (m *GroupState) CloneVT() *GroupState {
 		tmpVal := *rhs
 		r.FenceOffset = &tmpVal
 	}
+	if rhs := m.KeptLogs; rhs != nil {
+		tmpContainer := make([]*api.KeptLog, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *api.KeptLog }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*api.KeptLog)
+			}
+		}
+		r.KeptLogs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1022,6 +1034,9 @@ func (this *Descriptor) EqualVT(that *Descriptor) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IssuerToken != that.IssuerToken {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1934,6 +1949,27 @@ func (this *GroupState) EqualVT(that *GroupState) bool {
 	if this.KeptCommittedOffset != that.KeptCommittedOffset {
 		return false
 	}
+	if len(this.KeptLogs) != len(that.KeptLogs) {
+		return false
+	}
+	for i, vx := range this.KeptLogs {
+		vy := that.KeptLogs[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &api.KeptLog{}
+			}
+			if q == nil {
+				q = &api.KeptLog{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*api.KeptLog) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2526,6 +2562,14 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IssuerToken != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.IssuerToken))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
 	}
 	if len(m.AncestorGroupIds) > 0 {
 		var pksize2 int
@@ -3771,6 +3815,32 @@ func (m *GroupState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KeptLogs) > 0 {
+		for iNdEx := len(m.KeptLogs) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.KeptLogs[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.KeptLogs[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.KeptCommittedOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptCommittedOffset))
@@ -5022,6 +5092,9 @@ func (m *Descriptor) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.IssuerToken != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5668,6 +5741,18 @@ func (m *GroupState) SizeVT() (n int) {
 	}
 	if m.KeptCommittedOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptCommittedOffset))
+	}
+	if len(m.KeptLogs) > 0 {
+		for _, e := range m.KeptLogs {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6389,6 +6474,16 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AncestorGroupIds", wireType)
 			}
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerToken", wireType)
+			}
+			m.IssuerToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IssuerToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9672,6 +9767,48 @@ func (m *GroupState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptLogs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeptLogs = append(m.KeptLogs, &api.KeptLog{})
+			if unmarshal, ok := interface{}(m.KeptLogs[len(m.KeptLogs)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.KeptLogs[len(m.KeptLogs)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12369,6 +12506,16 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AncestorGroupIds", wireType)
 			}
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IssuerToken", wireType)
+			}
+			m.IssuerToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IssuerToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15645,6 +15792,48 @@ func (m *GroupState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptLogs", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeptLogs = append(m.KeptLogs, &api.KeptLog{})
+			if unmarshal, ok := interface{}(m.KeptLogs[len(m.KeptLogs)-1]).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.KeptLogs[len(m.KeptLogs)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

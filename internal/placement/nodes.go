@@ -25,7 +25,7 @@ func (s *Service) GetClusterStatus(ctx context.Context, request *api.GetClusterS
 	return runOnLeader(ctx, s, request, (*leader).getClusterStatus, api.ClusterClient.GetClusterStatus)
 }
 
-func (l *leader) getClusterStatus(ctx context.Context, _ *api.GetClusterStatusRequest) (status *api.ClusterStatus, err error) {
+func (l *leader) getClusterStatus(ctx context.Context, request *api.GetClusterStatusRequest) (status *api.ClusterStatus, err error) {
 	if err := l.waitUntil(ctx, func(c *control.Controller) bool { return c.IsWarm() && c.IsHealthKnown() }); err != nil {
 		return nil, err
 	}
@@ -36,7 +36,10 @@ func (l *leader) getClusterStatus(ctx context.Context, _ *api.GetClusterStatusRe
 	l.inspect(func(c *control.Controller) {
 		status = c.GetStatus()
 		c.ExplainLiveness(status)
-		status.NextGroupId = c.GetNextGroupID()
+		status.NextGroupId = s.catalog.NextGroupID // The controller's may belong to an uncommitted range.
+		if request.GetIncludeGroupIdHistory() {
+			status.GroupIdHistory = s.catalog.BuildGroupIDHistory()
+		}
 		status.DefaultRetention = s.catalog.DefaultRetention.CloneVT()
 		status.ClusterVersion = max(s.catalog.ClusterVersion, s.node.GetClusterVersion())
 	})

@@ -39,7 +39,8 @@ type View struct {
 	SettingVersion       uint64
 	KeyCount             uint64
 	// These are as in api.ListKeysResponse.
-	OriginalGroupID, ReplacedGroupID, KeptBeforeOffset, KeptTerm, KeptCommittedOffset uint64
+	OriginalGroupID uint64
+	KeptLogs        []*api.KeptLog
 	// TimeUnixMs is the time of the latest append.
 	TimeUnixMs int64
 	// Now is the current time, as far as a majority of the voters agrees on it (I9).
@@ -55,7 +56,7 @@ func (r *replica) makeView() *View {
 		IsStateOutdated: r.leader == nil && state.FirstOffset < r.log.GetFirstOffset(), Size: size, UncommittedSize: uncommittedSize,
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot, Restore: state.Restore,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil, OriginalGroupID: state.OriginalGroupId,
-		ReplacedGroupID: state.ReplacedGroupId, KeptBeforeOffset: state.KeptBeforeOffset, KeptTerm: state.KeptTerm, KeptCommittedOffset: state.KeptCommittedOffset,
+		KeptLogs:       state.ListKeptLogs(),
 		SettingVersion: ComputeVersionBase(r.log.GroupID()) + getSettingVersion(state),
 		KeyCount:       state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.members.computeTimeBounds(r.set.Host), Recent: r.set.recent.findEntries(r),
 	}

@@ -232,6 +232,7 @@ func (x *Failure) GetCause() string {
 type GroupCopy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The length of status.replicas is the replica count. A voter that did not exist yet has an empty address.
+	// From cluster version 4, status.leader holds an encoded LogIdentity instead of an address.
 	Status *api.GroupStatus `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	// The generation whose run made this copy.
 	Generation uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -328,6 +329,59 @@ func (x *GroupCopy) GetMetaGeneration() uint64 {
 	return 0
 }
 
+// LogIdentity tells the saved log from another with its group ID. The fields are as in sidelog.v1.ListKeysResponse.
+type LogIdentity struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IssuerToken    uint64                 `protobuf:"fixed64,1,opt,name=issuer_token,json=issuerToken,proto3" json:"issuer_token,omitempty"`
+	LastRecordTerm uint64                 `protobuf:"varint,2,opt,name=last_record_term,json=lastRecordTerm,proto3" json:"last_record_term,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *LogIdentity) Reset() {
+	*x = LogIdentity{}
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogIdentity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogIdentity) ProtoMessage() {}
+
+func (x *LogIdentity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogIdentity.ProtoReflect.Descriptor instead.
+func (*LogIdentity) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LogIdentity) GetIssuerToken() uint64 {
+	if x != nil {
+		return x.IssuerToken
+	}
+	return 0
+}
+
+func (x *LogIdentity) GetLastRecordTerm() uint64 {
+	if x != nil {
+		return x.LastRecordTerm
+	}
+	return 0
+}
+
 // Segment is a file with the records [first_offset, next_offset).
 type Segment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -341,7 +395,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +407,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +420,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Segment) GetDigest() []byte {
@@ -431,7 +485,10 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
 	"lacks_keys\x18\x05 \x01(\bR\tlacksKeys\x12*\n" +
 	"\x11original_group_id\x18\x06 \x01(\x04R\x0foriginalGroupId\x12'\n" +
-	"\x0fmeta_generation\x18\a \x01(\x04R\x0emetaGeneration\"\x84\x01\n" +
+	"\x0fmeta_generation\x18\a \x01(\x04R\x0emetaGeneration\"Z\n" +
+	"\vLogIdentity\x12!\n" +
+	"\fissuer_token\x18\x01 \x01(\x06R\vissuerToken\x12(\n" +
+	"\x10last_record_term\x18\x02 \x01(\x04R\x0elastRecordTerm\"\x84\x01\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12!\n" +
 	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\x12\x1f\n" +
@@ -452,25 +509,26 @@ func file_internal_backup_backuppb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_backup_backuppb_backup_proto_goTypes = []any{
 	(*Generation)(nil),             // 0: sidelog.internal.backup.Generation
 	(*ClusterSettings)(nil),        // 1: sidelog.internal.backup.ClusterSettings
 	(*Failure)(nil),                // 2: sidelog.internal.backup.Failure
 	(*GroupCopy)(nil),              // 3: sidelog.internal.backup.GroupCopy
-	(*Segment)(nil),                // 4: sidelog.internal.backup.Segment
-	(*api.Retention)(nil),          // 5: sidelog.v1.Retention
-	(*api.RevokedCertificate)(nil), // 6: sidelog.v1.RevokedCertificate
-	(*api.GroupStatus)(nil),        // 7: sidelog.v1.GroupStatus
+	(*LogIdentity)(nil),            // 4: sidelog.internal.backup.LogIdentity
+	(*Segment)(nil),                // 5: sidelog.internal.backup.Segment
+	(*api.Retention)(nil),          // 6: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil), // 7: sidelog.v1.RevokedCertificate
+	(*api.GroupStatus)(nil),        // 8: sidelog.v1.GroupStatus
 }
 var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	3, // 0: sidelog.internal.backup.Generation.groups:type_name -> sidelog.internal.backup.GroupCopy
 	2, // 1: sidelog.internal.backup.Generation.failures:type_name -> sidelog.internal.backup.Failure
 	1, // 2: sidelog.internal.backup.Generation.settings:type_name -> sidelog.internal.backup.ClusterSettings
-	5, // 3: sidelog.internal.backup.ClusterSettings.default_retention:type_name -> sidelog.v1.Retention
-	6, // 4: sidelog.internal.backup.ClusterSettings.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	7, // 5: sidelog.internal.backup.GroupCopy.status:type_name -> sidelog.v1.GroupStatus
-	4, // 6: sidelog.internal.backup.GroupCopy.segments:type_name -> sidelog.internal.backup.Segment
+	6, // 3: sidelog.internal.backup.ClusterSettings.default_retention:type_name -> sidelog.v1.Retention
+	7, // 4: sidelog.internal.backup.ClusterSettings.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	8, // 5: sidelog.internal.backup.GroupCopy.status:type_name -> sidelog.v1.GroupStatus
+	5, // 6: sidelog.internal.backup.GroupCopy.segments:type_name -> sidelog.internal.backup.Segment
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
 	7, // [7:7] is the sub-list for extension type_name
@@ -489,7 +547,7 @@ func file_internal_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_backuppb_backup_proto_rawDesc), len(file_internal_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -18,6 +18,8 @@ const (
 	MetaGroupID = 1
 	// MetaGroupName is not a valid user group name.
 	MetaGroupName = "_meta"
+	// maxGroupIDRangeCount bounds Catalog.GroupIDRanges (I8).
+	maxGroupIDRangeCount = 1 << 15
 )
 
 // Catalog is the result of applying a prefix of the meta group's log. Its
@@ -30,6 +32,8 @@ type Catalog struct {
 	NextGroupID uint64
 	// DeletedInheritedIDs holds the deleted groups whose IDs are of an earlier generation.
 	DeletedInheritedIDs map[uint64]bool
+	// GroupIDRanges is as in api.GroupIDHistory.
+	GroupIDRanges []*api.GroupIDRange
 	// DirectoryVersion is the highest Store.version.
 	DirectoryVersion uint64
 	DefaultRetention *api.Retention
@@ -64,6 +68,8 @@ func (c *Catalog) Apply(mutation *metapb.Mutation) {
 		c.DirectoryVersion = max(c.DirectoryVersion, store.Version)
 	}
 	c.NextGroupID = max(c.NextGroupID, mutation.NextGroupId)
+	c.GroupIDRanges = append(c.GroupIDRanges, mutation.GroupIdRanges...)
+	c.GroupIDRanges = c.GroupIDRanges[max(0, len(c.GroupIDRanges)-maxGroupIDRangeCount):]
 	c.RequiredVersion, c.ClusterVersion = max(c.RequiredVersion, mutation.RequiredVersion), max(c.ClusterVersion, mutation.ClusterVersion)
 	c.RevokedCertificates = c.RevokedCertificates.Merge(mutation.RevokedCertificates)
 	for _, groupID := range mutation.DeletedGroupIds {
@@ -101,6 +107,7 @@ func (c *Catalog) BuildSnapshot() *metapb.Mutation {
 		Stores:              slices.Collect(maps.Values(c.Stores)),
 		Groups:              slices.Collect(maps.Values(c.Groups)),
 		NextGroupId:         c.NextGroupID,
+		GroupIdRanges:       c.GroupIDRanges,
 		DeletedGroupIds:     slices.Collect(maps.Keys(c.DeletedInheritedIDs)),
 		DefaultRetention:    c.DefaultRetention,
 		Verification:        c.Verification,
@@ -108,6 +115,11 @@ func (c *Catalog) BuildSnapshot() *metapb.Mutation {
 		RevokedCertificates: c.RevokedCertificates,
 		ClusterVersion:      c.ClusterVersion,
 	}
+}
+
+// BuildGroupIDHistory returns the value of api.ClusterStatus.GroupIdHistory.
+func (c *Catalog) BuildGroupIDHistory() *api.GroupIDHistory {
+	return &api.GroupIDHistory{Ranges: slices.Clone(c.GroupIDRanges), DeletedInheritedIds: slices.Sorted(maps.Keys(c.DeletedInheritedIDs))}
 }
 
 // FindGroup returns the user group with that name, or nil.

@@ -110,6 +110,8 @@ type Controller struct {
 	predecessors predecessorTable
 	queue        reconcileQueue
 
+	// issuerToken is 0 until this controller has started its api.GroupIDRange.
+	issuerToken          uint64
 	directoryVersion     uint64
 	lastSweep, nextSweep time.Time
 

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"math/bits"
+	"math/rand/v2"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -35,8 +36,7 @@ func (c *Controller) CreateGroup(name string, replicaCount int) (uint64, error) 
 				"cannot create group %q: node %s has no free memory for a new replica; delete groups, add nodes or raise its --memory", name, s.record.Address)
 		}
 	}
-	g := c.addGroup(catalog.NewDescriptor(c.nextGroupID, name, target), target)
-	c.nextGroupID++
+	g := c.addGroup(c.issueDescriptor(name, target), target)
 	g.campaignDeadline = c.now.Add(campaignDelay)
 	c.health.awaitFirstLeader(g)
 	if leader := chooseLeader(g.getTargetStores()); leader != nil {
@@ -46,6 +46,19 @@ func (c *Controller) CreateGroup(name string, replicaCount int) (uint64, error) 
 	c.dirtyGroups[g.id] = g
 	c.queue.enqueue(g)
 	return g.id, nil
+}
+
+// issueDescriptor returns the initial configuration of a group with the next ID.
+func (c *Controller) issueDescriptor(name string, storeIDs []uint64) *pb.Descriptor {
+	if c.issuerToken == 0 && c.activeVersion >= pb.ClusterVersion4 {
+		c.issuerToken = rand.Uint64() | 1
+		c.mutation.GroupIdRanges = []*api.GroupIDRange{{FirstGroupId: c.nextGroupID, IssuerToken: c.issuerToken}}
+	}
+	config := catalog.NewDescriptor(c.nextGroupID, name, storeIDs)
+	config.IssuerToken = c.issuerToken
+	c.nextGroupID++
+	c.mutation.NextGroupId = c.nextGroupID
+	return config
 }
 
 func (c *Controller) refuseReplicaCount(name string, replicaCount int) error {

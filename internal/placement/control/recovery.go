@@ -113,13 +113,11 @@ func (c *Controller) BeginRecovery(formerID, storeID uint64) (*pb.Descriptor, er
 	if _, err := c.chooseRecoveryTarget(formerID, storeID); err != nil {
 		return nil, err
 	}
-	config := catalog.NewDescriptor(c.nextGroupID, c.groups[formerID].config.Name, []uint64{storeID})
+	config := c.issueDescriptor(c.groups[formerID].config.Name, []uint64{storeID})
 	// Only replicas of an initial configuration are created empty.
 	config.Index = catalog.InitialIndex + 1
 	config.AncestorGroupIds = append(slices.Clone(c.groups[formerID].config.AncestorGroupIds), formerID)
 	c.reservedIDs[config.GroupId] = true
-	c.nextGroupID++
-	c.mutation.NextGroupId = c.nextGroupID
 	return config, nil
 }
 

@@ -417,7 +417,9 @@ type Mutation struct {
 	// Added to the earlier ones.
 	RevokedCertificates []*api.RevokedCertificate `protobuf:"bytes,8,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
 	// Absent means unchanged. Requires cluster version 2.
-	Verification  *Verification `protobuf:"bytes,9,opt,name=verification,proto3" json:"verification,omitempty"`
+	Verification *Verification `protobuf:"bytes,9,opt,name=verification,proto3" json:"verification,omitempty"`
+	// Appended to the earlier ones. Requires cluster version 4.
+	GroupIdRanges []*api.GroupIDRange `protobuf:"bytes,30,rep,name=group_id_ranges,json=groupIdRanges,proto3" json:"group_id_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +513,13 @@ func (x *Mutation) GetRevokedCertificates() []*api.RevokedCertificate {
 func (x *Mutation) GetVerification() *Verification {
 	if x != nil {
 		return x.Verification
+	}
+	return nil
+}
+
+func (x *Mutation) GetGroupIdRanges() []*api.GroupIDRange {
+	if x != nil {
+		return x.GroupIdRanges
 	}
 	return nil
 }
@@ -2848,7 +2857,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\rintact_offset\x18\x03 \x01(\x04R\fintactOffset\x12)\n" +
 	"\x10committed_offset\x18\x04 \x01(\x04R\x0fcommittedOffset\x12(\n" +
 	"\x10merged_store_ids\x18\x05 \x03(\x06R\x0emergedStoreIds\x124\n" +
-	"\x06config\x18\x06 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\"\xeb\x03\n" +
+	"\x06config\x18\x06 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\"\xad\x04\n" +
 	"\bMutation\x12/\n" +
 	"\x06stores\x18\x01 \x03(\v2\x17.sidelog.internal.StoreR\x06stores\x12*\n" +
 	"\x11deleted_group_ids\x18\x02 \x03(\x04R\x0fdeletedGroupIds\x12/\n" +
@@ -2858,7 +2867,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x10required_version\x18\x06 \x01(\rR\x0frequiredVersion\x12'\n" +
 	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12Q\n" +
 	"\x14revoked_certificates\x18\b \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x12B\n" +
-	"\fverification\x18\t \x01(\v2\x1e.sidelog.internal.VerificationR\fverification\"\xf7\x01\n" +
+	"\fverification\x18\t \x01(\v2\x1e.sidelog.internal.VerificationR\fverification\x12@\n" +
+	"\x0fgroup_id_ranges\x18\x1e \x03(\v2\x18.sidelog.v1.GroupIDRangeR\rgroupIdRanges\"\xf7\x01\n" +
 	"\fVerification\x12\x1b\n" +
 	"\trun_count\x18\x01 \x01(\x04R\brunCount\x12)\n" +
 	"\x11last_time_unix_ms\x18\x02 \x01(\x03R\x0elastTimeUnixMs\x12\x1f\n" +
@@ -3161,20 +3171,21 @@ var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(*pb.Descriptor)(nil),            // 46: sidelog.internal.Descriptor
 	(*api.Retention)(nil),            // 47: sidelog.v1.Retention
 	(*api.RevokedCertificate)(nil),   // 48: sidelog.v1.RevokedCertificate
-	(*api.VerifyResponse)(nil),       // 49: sidelog.v1.VerifyResponse
-	(*pb.ReplicaSummary)(nil),        // 50: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),           // 51: sidelog.v1.NodeStatus
-	(*api.ClusterStatus)(nil),        // 52: sidelog.v1.ClusterStatus
-	(*pb.MembershipChange)(nil),      // 53: sidelog.internal.MembershipChange
-	(*api.Error)(nil),                // 54: sidelog.v1.Error
-	(*api.Overview)(nil),             // 55: sidelog.v1.Overview
-	(*api.GroupOverview)(nil),        // 56: sidelog.v1.GroupOverview
-	(*pb.ReplicaCheck)(nil),          // 57: sidelog.internal.ReplicaCheck
-	(*pb.CopyRequest)(nil),           // 58: sidelog.internal.CopyRequest
-	(*pb.CloneRequest)(nil),          // 59: sidelog.internal.CloneRequest
-	(*api.Routes)(nil),               // 60: sidelog.v1.Routes
-	(*api.RecoverGroupResponse)(nil), // 61: sidelog.v1.RecoverGroupResponse
-	(*pb.CopyResponse)(nil),          // 62: sidelog.internal.CopyResponse
+	(*api.GroupIDRange)(nil),         // 49: sidelog.v1.GroupIDRange
+	(*api.VerifyResponse)(nil),       // 50: sidelog.v1.VerifyResponse
+	(*pb.ReplicaSummary)(nil),        // 51: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),           // 52: sidelog.v1.NodeStatus
+	(*api.ClusterStatus)(nil),        // 53: sidelog.v1.ClusterStatus
+	(*pb.MembershipChange)(nil),      // 54: sidelog.internal.MembershipChange
+	(*api.Error)(nil),                // 55: sidelog.v1.Error
+	(*api.Overview)(nil),             // 56: sidelog.v1.Overview
+	(*api.GroupOverview)(nil),        // 57: sidelog.v1.GroupOverview
+	(*pb.ReplicaCheck)(nil),          // 58: sidelog.internal.ReplicaCheck
+	(*pb.CopyRequest)(nil),           // 59: sidelog.internal.CopyRequest
+	(*pb.CloneRequest)(nil),          // 60: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),               // 61: sidelog.v1.Routes
+	(*api.RecoverGroupResponse)(nil), // 62: sidelog.v1.RecoverGroupResponse
+	(*pb.CopyResponse)(nil),          // 63: sidelog.internal.CopyResponse
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
 	45, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
@@ -3187,95 +3198,96 @@ var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
 	47, // 7: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
 	48, // 8: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
 	5,  // 9: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
-	49, // 10: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
-	6,  // 11: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
-	46, // 12: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	39, // 13: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	50, // 14: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	40, // 15: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	48, // 16: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	50, // 17: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	51, // 18: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
-	10, // 19: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	48, // 20: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	47, // 21: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
-	41, // 22: sidelog.internal.ReportRequest.former_group_presence:type_name -> sidelog.internal.ReportRequest.FormerGroupPresenceEntry
-	45, // 23: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	42, // 24: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	47, // 25: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
-	12, // 26: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	48, // 27: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	52, // 28: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
-	0,  // 29: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	46, // 30: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	53, // 31: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	54, // 32: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	50, // 33: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 34: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
-	14, // 35: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	43, // 36: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
-	15, // 37: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
-	7,  // 38: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	7,  // 39: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
-	51, // 40: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
-	55, // 41: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
-	56, // 42: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
-	7,  // 43: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
-	50, // 44: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 45: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	24, // 46: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	54, // 47: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	57, // 48: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
-	26, // 49: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	7,  // 50: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
-	7,  // 51: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
-	58, // 52: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
-	46, // 53: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
-	7,  // 54: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	59, // 55: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	44, // 56: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	7,  // 57: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	35, // 58: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
-	50, // 59: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
-	8,  // 60: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	9,  // 61: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	11, // 62: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	16, // 63: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	18, // 64: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	19, // 65: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	20, // 66: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
-	22, // 67: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
-	25, // 68: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	7,  // 69: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	34, // 70: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
-	37, // 71: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
-	35, // 72: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
-	31, // 73: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
-	7,  // 74: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
-	32, // 75: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
-	29, // 76: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	9,  // 77: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	9,  // 78: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	13, // 79: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	17, // 80: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	60, // 81: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	23, // 82: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	21, // 83: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
-	52, // 84: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
-	27, // 85: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	28, // 86: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	61, // 87: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
-	38, // 88: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
-	36, // 89: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
-	62, // 90: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
-	32, // 91: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
-	33, // 92: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
-	30, // 93: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	77, // [77:94] is the sub-list for method output_type
-	60, // [60:77] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	49, // 10: sidelog.internal.Mutation.group_id_ranges:type_name -> sidelog.v1.GroupIDRange
+	50, // 11: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
+	6,  // 12: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
+	46, // 13: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	39, // 14: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	51, // 15: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	40, // 16: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	48, // 17: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	51, // 18: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	52, // 19: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	10, // 20: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
+	48, // 21: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	47, // 22: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
+	41, // 23: sidelog.internal.ReportRequest.former_group_presence:type_name -> sidelog.internal.ReportRequest.FormerGroupPresenceEntry
+	45, // 24: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	42, // 25: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	47, // 26: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	12, // 27: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
+	48, // 28: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	53, // 29: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	0,  // 30: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
+	46, // 31: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	54, // 32: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	55, // 33: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	51, // 34: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 35: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
+	14, // 36: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
+	43, // 37: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	15, // 38: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
+	7,  // 39: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,  // 40: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
+	52, // 41: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
+	56, // 42: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
+	57, // 43: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
+	7,  // 44: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
+	51, // 45: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 46: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	24, // 47: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
+	55, // 48: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	58, // 49: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	26, // 50: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
+	7,  // 51: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,  // 52: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
+	59, // 53: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
+	46, // 54: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
+	7,  // 55: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	60, // 56: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	44, // 57: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	7,  // 58: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	35, // 59: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
+	51, // 60: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
+	8,  // 61: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	9,  // 62: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	11, // 63: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	16, // 64: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	18, // 65: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	19, // 66: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	20, // 67: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
+	22, // 68: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
+	25, // 69: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	7,  // 70: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	34, // 71: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
+	37, // 72: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
+	35, // 73: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
+	31, // 74: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
+	7,  // 75: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
+	32, // 76: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
+	29, // 77: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	9,  // 78: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	9,  // 79: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	13, // 80: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	17, // 81: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	61, // 82: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	23, // 83: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	21, // 84: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
+	53, // 85: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
+	27, // 86: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	28, // 87: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	62, // 88: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
+	38, // 89: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
+	36, // 90: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
+	63, // 91: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
+	32, // 92: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
+	33, // 93: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
+	30, // 94: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	78, // [78:95] is the sub-list for method output_type
+	61, // [61:78] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
