@@ -55,7 +55,7 @@ func (g *Group) ID() uint64 { return g.id }
 // It sends no request; GetStatus returns the current ones.
 func (g *Group) GetRoute() *api.Route {
 	route := g.route.Load()
-	result := &api.Route{Group: g.name, GroupId: g.id, ReplicaCount: g.replicaCount.Load()}
+	result := &api.Route{Group: g.name, GroupId: g.id, ReplicaCount: g.replicaCount.Load(), Stale: g.isIDUnconfirmed.Load()}
 	for _, replica := range route.replicas {
 		result.Replicas = append(result.Replicas, replica.address)
 	}

@@ -10,7 +10,10 @@
 been unreadable for release 9e0eb49. For that release's `backup`, `ListKeys` lists a demoted voter until it is replaced.
 `recover meta` made the same inference when it adopted a group, and now counts that voter too.
 
-**Limit.** If no catalog of this release answers, the voters still decide, so a group in the middle of a resize can be saved with its former count.
+**Without a meta leader.** A model developer reproduced a suspicion from reading: 5 of 8 nodes died during a resize, and a backup through a node without a catalog saved 3 instead of 5, in a complete generation.
+A backup now asks the reachable meta replicas, unless they have missed a whole resize. If none lists the group, it saves the voters in a partial generation, and fails.
 
-**Tests.** `backup.TestBackupSavesTheReplicaCountOfTheCatalog`, `node.TestBackupStatusCountsADemotedVoterUntilItIsReplaced` and
+**Limit.** A resize that neither a reachable catalog nor the group's voters reflect cannot be known. The former count is then saved.
+
+**Tests.** `backup.TestBackupSavesTheReplicaCountOfTheCatalog`, `backup.TestBackupSavesTheReplicaCountWithoutAMetaLeader`, `node.TestBackupStatusCountsADemotedVoterUntilItIsReplaced` and
 `control.TestAdoptedGroupKeepsFiveReplicasWhileAVoterIsDemoted`.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -90,4 +91,50 @@ func TestRestoreIsExclusiveUntilItHasFinished(t *testing.T) {
 	f.saveGroups("g")
 	f.restoreGroups(RestoreOptions{NewName: "copy"})
 	require.GreaterOrEqual(t, stepCount.Load(), int32(3))
+}
+
+func TestBackupSavesTheReplicaCountWithoutAMetaLeader(t *testing.T) {
+	t.Parallel()
+	// catalogCount and catalogVoterCount are those of the reachable meta replica.
+	testCases := map[string]struct{ voterCount, catalogCount, catalogVoterCount, expected int }{
+		"growing":   {3, 5, 3, 5},
+		"shrinking": {5, 3, 5, 3},
+		"repairing": {4, 5, 5, 5},
+		"outdated":  {5, 3, 3, 5},
+		"unlisted":  {4, 0, 0, 3},
+	}
+	var hasNoLeader atomic.Bool
+	f := newInterceptedFixture(t, 3, func(response any) error {
+		switch response := response.(type) {
+		case *api.ListKeysResponse:
+			response.Status.Replicas = slices.Repeat(response.Status.Replicas, 2)[:testCases[response.Status.Group].voterCount]
+		case *api.Routes:
+			if !hasNoLeader.Load() {
+				return nil
+			} else if len(response.Routes) == 1 { // A node without a catalog resolves one name.
+				response.Routes[0].Stale, response.Routes[0].ReplicaCount = true, 0
+				return nil
+			}
+			response.Routes = slices.DeleteFunc(response.Routes, func(route *api.Route) bool {
+				route.ReplicaCount, route.Replicas = uint32(testCases[route.Group].catalogCount), make([]string, testCases[route.Group].catalogVoterCount)
+				return route.ReplicaCount == 0
+			})
+		}
+		return nil
+	})
+	for name := range testCases {
+		f.createGroup(name)
+	}
+	hasNoLeader.Store(true)
+	for name, testCase := range testCases {
+		result, err := f.trySave(name)
+		if testCase.catalogCount == 0 {
+			require.ErrorContains(t, err, "is partial")
+		} else {
+			require.NoError(t, err)
+		}
+		generation, err := f.readGeneration(result.Generation)
+		require.NoError(t, err)
+		require.Len(t, findCopy(generation, name).Status.Replicas, testCase.expected, name)
+	}
 }

@@ -49,13 +49,17 @@ type saveRun struct {
 	canListKeys bool
 	// metaGeneration is a lower bound of the meta group's generation when the groups are opened.
 	metaGeneration uint64
+	// getStaleRoutes calls fetchStaleRoutes once.
+	getStaleRoutes func() map[uint64]*api.Route
 
 	mutex sync.Mutex
 	// copies holds the groups of the new generation, by name.
 	copies map[string]*backuppb.GroupCopy
 	// missingNames holds the selected groups that the cluster does not have.
 	missingNames []string
-	result       Result
+	// uncountedNames holds the saved groups whose replica count no catalog has supplied.
+	uncountedNames []string
+	result         Result
 }
 
 // Save adds a generation, unless it can save no group. It changes neither the
@@ -83,6 +87,7 @@ func (d *Directory) Save(ctx context.Context, logClient *client.Client, options 
 		generation: &backuppb.Generation{Number: 1, ClusterId: node.ClusterId, TimeUnixMs: time.Now().UnixMilli()},
 		copies:     map[string]*backuppb.GroupCopy{},
 	}
+	r.getStaleRoutes = sync.OnceValue(func() map[uint64]*api.Route { return r.fetchStaleRoutes(ctx) })
 	if err := r.loadPreviousGeneration(); err != nil {
 		return Result{}, err
 	}
@@ -90,7 +95,7 @@ func (d *Directory) Save(ctx context.Context, logClient *client.Client, options 
 	r.saveSettings(ctx, listError)
 	failures := runTasks(ctx, names, options.Timeout, r.saveGroup)
 	maps.Copy(failures, r.dropDeletedGroups(ctx))
-	err = r.commitGeneration(listError, failures)
+	err = r.commitGeneration(errors.Join(listError, r.checkReplicaCounts()), failures)
 	return r.result, err
 }
 

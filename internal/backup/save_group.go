@@ -39,6 +39,8 @@ type groupSaver struct {
 	*task
 	group    *client.Group
 	dataPath string
+	// route is the one by which group was opened.
+	route *api.Route
 	// checkedGroupID is the group that loadPreviousCopy last accepted.
 	checkedGroupID uint64
 	// lastKeyPage describes the group's identity and recoveries.
@@ -74,6 +76,7 @@ func (s *groupSaver) attemptCopy(ctx context.Context, name string) (*backuppb.Gr
 	var page *api.ListKeysResponse
 	err := s.waitForGroup(func() (err error) {
 		if s.group, err = s.client.OpenGroup(ctx, name); err == nil {
+			s.route = s.group.GetRoute()
 			page, err = s.listFirstKeys(ctx, saved)
 		}
 		return err
@@ -96,7 +99,7 @@ func (s *groupSaver) attemptCopy(ctx context.Context, name string) (*backuppb.Gr
 	if err != nil {
 		return nil, err
 	}
-	saveReplicaCount(saved.Status, getReplicaCount(s.group, saved.Status))
+	saveReplicaCount(saved.Status, s.findReplicaCount(saved.Status))
 	// I1. Files of an interrupted run count too: their names may not be durable yet.
 	return saved, s.directory.syncDirectory(s.dataPath)
 }
