@@ -13,6 +13,11 @@ side recovered twice. On real processes, both sides then had generation 2 and cr
 The quotient is random. A step takes at most an eighth of the generations whose IDs are below 2⁵³, so that 50 recoveries fit in the worst case. Sides that know different
 stores collide about once in 1,100 first recoveries. In the same run, the sides got 362 and 391, and both groups were readable after they met.
 
+**Equal generations that meet.** A node reported to whichever leader it found, and that catalog took its replicas for those of its own groups. Each recovery now draws one of
+99,999 nonces, and nodes refuse the probes of another nonce of their generation, so they never find its leader. The nonce is a part of the meta replica IDs, so the tombstone that
+records the generation records it too, and no stored format changes. Both catalogs keep managing the groups from before the split. A further `recover meta` joins the sides,
+with their equal IDs, and so does a node that has lost its store or runs an earlier release.
+
 **Why the rest has no fix.** IDs start at the generation times 10¹², as released, and `--json` prints them as numbers, which many readers round above 2⁵³. That leaves 9,006
 generations, or 18 million with all 64 bits. A single store may recover, including one that joined after the meta group was lost, so nothing can be assigned to it in advance,
 and it has only its random 64-bit ID. Any function from those to the generations has collisions. To refuse such a store would leave a lone survivor without a recovery.
@@ -24,4 +29,5 @@ and it has only its random 64-bit ID. Any function from those to the generations
 | A random first ID within the generation | It breaks the released rule, and each catalog takes the lower IDs of its own generation for deleted groups. |
 
 **Tests.** `sidelog.TestMetaRecoveriesThatCannotReachEachOtherGetDifferentGenerations` and `placement.TestRepeatedMetaRecoveriesThatKnowTheSameStoresGetDifferentGenerations`.
+`placement.TestMetaRecoveriesWithOneGenerationKeepTheirGroupsWhenTheyMeet` forces equal generations.
 Expected to fail: `placement.TestMetaRecoveriesThatKnowDifferentStoresGetDifferentGenerations`.

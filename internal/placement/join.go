@@ -37,6 +37,7 @@ type membership struct {
 
 // getIdentity describes this node to a peer.
 func (s *Service) getIdentity(ctx context.Context) *metapb.Identity {
+	recoveryID := s.getRecoveryID()
 	identity := &metapb.Identity{
 		ClusterId:           s.node.ClusterID(),
 		StoreId:             s.node.StoreID(),
@@ -44,7 +45,8 @@ func (s *Service) getIdentity(ctx context.Context) *metapb.Identity {
 		Zone:                s.config.Zone,
 		Leading:             s.getLeader() != nil,
 		MetaAddresses:       s.listMetaAddresses(ctx),
-		MetaGeneration:      s.getGeneration(),
+		MetaGeneration:      recoveryID.generation,
+		RecoveryNonce:       recoveryID.nonce,
 		ClusterVersion:      s.node.GetClusterVersion(),
 		SupportedVersion:    pb.MaxClusterVersion,
 		InstanceId:          s.instanceID,
@@ -73,13 +75,14 @@ func (s *Service) probe(ctx context.Context, address string, request *metapb.Pro
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	request.ClusterId, request.MetaGeneration = s.node.ClusterID(), s.getGeneration()
+	recoveryID := s.getRecoveryID()
+	request.ClusterId, request.MetaGeneration, request.RecoveryNonce = s.node.ClusterID(), recoveryID.generation, recoveryID.nonce
 	request.StoreId, request.Address, request.Leading = s.node.StoreID(), s.config.Address, s.getLeader() != nil
 	identity, err := peer.Probe(ctx, request, options...)
 	if err != nil {
 		return nil, err
 	}
-	return identity, errors.Join(s.mergeRevocations(identity), s.observeGeneration(ctx, identity.ClusterId, identity.MetaGeneration))
+	return identity, errors.Join(s.mergeRevocations(identity), s.observeGeneration(ctx, identity.ClusterId, metaRecoveryID{identity.MetaGeneration, identity.RecoveryNonce}))
 }
 
 // probeAll returns the identities of the distinct other stores that answer at

@@ -54,7 +54,7 @@ type leader struct {
 func (s *Service) getLeader() *leader {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.leader == nil || s.leader.generation < s.generation {
+	if s.leader == nil || s.leader.generation < s.recoveryID.generation {
 		return nil
 	}
 	return s.leader

@@ -69,7 +69,7 @@ func (l *leader) probeReporter(ctx context.Context, request *metapb.ReportReques
 // is lost, nothing else tells the surviving nodes of a new node, which may come to lead it.
 func (s *Service) observeProber(ctx context.Context, request *metapb.ProbeRequest) error {
 	mayLead := request.MetaGeneration > s.getGeneration() || (request.Leading && request.MetaGeneration == s.getGeneration())
-	if err := s.observeGeneration(ctx, request.ClusterId, request.MetaGeneration); err != nil {
+	if err := s.observeGeneration(ctx, request.ClusterId, metaRecoveryID{request.MetaGeneration, request.RecoveryNonce}); err != nil {
 		return err
 	}
 	if request.ClusterId == 0 || request.ClusterId != s.node.ClusterID() || request.Address == "" {

@@ -37,33 +37,42 @@ const (
 	generationStepDivisor = 8
 )
 
-func (s *Service) getGeneration() uint64 {
+func (s *Service) getGeneration() uint64 { return s.getRecoveryID().generation }
+
+func (s *Service) getRecoveryID() metaRecoveryID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.generation
+	return s.recoveryID
 }
 
 func (s *Service) loadGeneration(ctx context.Context) error {
 	tombstone, err := s.node.GetTombstone(ctx, catalog.MetaGroupID)
-	if s.generation = catalog.GetGeneration(tombstone); err != nil {
+	if s.recoveryID = parseMetaRecoveryID(tombstone); err != nil {
 		return err
 	}
 	// A store that replaces a lost one has no tombstone.
-	return s.observeGeneration(ctx, s.node.ClusterID(), s.node.GetListedGeneration())
+	return s.observeGeneration(ctx, s.node.ClusterID(), metaRecoveryID{generation: s.node.GetListedGeneration()})
 }
 
-// observeGeneration takes in the generation that a node of clusterID knows.
-func (s *Service) observeGeneration(ctx context.Context, clusterID, generation uint64) error {
-	if clusterID != s.node.ClusterID() || generation <= s.getGeneration() {
+// observeGeneration takes in the latest recovery that a node of clusterID knows.
+func (s *Service) observeGeneration(ctx context.Context, clusterID uint64, id metaRecoveryID) error {
+	if clusterID != s.node.ClusterID() {
 		return nil
 	}
-	if err := s.node.RemoveReplica(ctx, catalog.MetaGroupID, generation*catalog.GenerationStride); err != nil {
-		return fmt.Errorf("remove the meta replica of a generation below %d: %w", generation, err)
+	known := s.getRecoveryID()
+	if err := known.checkCompatible(id); err != nil {
+		s.incompatibilityLog.Do(func() { s.logger.Error("refusing the nodes of another recovery", "error", err) })
+		return err
+	} else if !id.supersedes(known) {
+		return nil
 	}
-	s.logger.Warn("the meta group was recovered", "generation", generation)
+	if err := s.node.RemoveReplica(ctx, catalog.MetaGroupID, id.getTombstone()); err != nil {
+		return fmt.Errorf("remove the meta replica of a generation below %d: %w", id.generation, err)
+	}
+	s.logger.Warn("the meta group was recovered", "generation", id.generation)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.generation = max(s.generation, generation)
+	s.recoveryID = parseMetaRecoveryID(max(s.recoveryID.getTombstone(), id.getTombstone()))
 	return nil
 }
 
@@ -208,21 +217,21 @@ func (s *Service) startGeneration(ctx context.Context, surveyed survey, formerGr
 	for _, config := range formerGroups {
 		generation = max(generation, catalog.GetGeneration(config.GroupId))
 	}
-	generation = surveyed.chooseGeneration(generation, rand.Uint64N)
+	id := metaRecoveryID{generation: surveyed.chooseGeneration(generation, rand.Uint64N), nonce: 1 + rand.Uint64N(nonceCount-1)}
 	addresses, reachable := map[uint64]string{}, map[uint64]string{}
 	for _, node := range nodes {
 		maps.Copy(addresses, node.KnownAddresses)
 		reachable[node.StoreId] = node.Address
 	}
 	maps.Copy(addresses, reachable)
-	if err := cmp.Or(s.storeAddresses(addresses), s.observeGeneration(ctx, s.node.ClusterID(), generation)); err != nil {
+	if err := cmp.Or(s.storeAddresses(addresses), s.observeGeneration(ctx, s.node.ClusterID(), id)); err != nil {
 		return err
 	}
 	// The nodes learn the generation before it exists, so that no later recovery chooses it again.
 	if _, failures := s.probeAll(ctx, slices.Collect(maps.Values(reachable))); len(failures) > 0 {
 		return api.Unknownf(api.Code_CODE_UNAVAILABLE, "announce generation %d of the meta group: %v", generation, failures[0])
 	}
-	if err := s.node.CreateReplicas(ctx, []*pb.Descriptor{catalog.NewMetaDescriptor(generation, s.node.StoreID())}); err != nil {
+	if err := s.node.CreateReplicas(ctx, []*pb.Descriptor{id.newMetaDescriptor(s.node.StoreID())}); err != nil {
 		return fmt.Errorf("create the meta replica: %w", err)
 	}
 	s.node.Campaign([]uint64{catalog.MetaGroupID})

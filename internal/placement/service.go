@@ -97,8 +97,9 @@ type Service struct {
 	// replayCost estimates the work of reading the records after the last snapshot.
 	replayCost int
 	leader     *leader // nil unless this node runs the controller
-	// generation is the newest generation of the meta group that this node knows.
-	generation uint64
+	// recoveryID has the newest generation of the meta group that this node knows.
+	recoveryID         metaRecoveryID
+	incompatibilityLog sync.Once
 }
 
 // Start starts the service. A node without a cluster keeps trying to join one.

@@ -737,9 +737,11 @@ type ProbeRequest struct {
 	// Asks for Identity.meta_replica and Identity.known_addresses.
 	IsRecovery bool `protobuf:"varint,4,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
 	// The sender's store and advertised address, and whether it runs the controller.
-	StoreId       uint64 `protobuf:"fixed64,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Address       string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
-	Leading       bool   `protobuf:"varint,7,opt,name=leading,proto3" json:"leading,omitempty"`
+	StoreId uint64 `protobuf:"fixed64,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Address string `protobuf:"bytes,6,opt,name=address,proto3" json:"address,omitempty"`
+	Leading bool   `protobuf:"varint,7,opt,name=leading,proto3" json:"leading,omitempty"`
+	// Tells apart the recoveries that have chosen meta_generation. 0 if it is unknown.
+	RecoveryNonce uint64 `protobuf:"varint,8,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -823,6 +825,13 @@ func (x *ProbeRequest) GetLeading() bool {
 	return false
 }
 
+func (x *ProbeRequest) GetRecoveryNonce() uint64 {
+	if x != nil {
+		return x.RecoveryNonce
+	}
+	return 0
+}
+
 type Identity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 before the node has joined a cluster.
@@ -848,8 +857,10 @@ type Identity struct {
 	// Random for each start. It tells apart two copies of one store.
 	InstanceId          uint64                    `protobuf:"fixed64,15,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
 	RevokedCertificates []*api.RevokedCertificate `protobuf:"bytes,16,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in ProbeRequest.
+	RecoveryNonce uint64 `protobuf:"varint,17,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -992,6 +1003,13 @@ func (x *Identity) GetRevokedCertificates() []*api.RevokedCertificate {
 		return x.RevokedCertificates
 	}
 	return nil
+}
+
+func (x *Identity) GetRecoveryNonce() uint64 {
+	if x != nil {
+		return x.RecoveryNonce
+	}
+	return 0
 }
 
 type ReplicaReport struct {
@@ -2888,7 +2906,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\tRecipient\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\xf7\x01\n" +
+	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\x9e\x02\n" +
 	"\fProbeRequest\x12/\n" +
 	"\x14reserve_for_store_id\x18\x01 \x01(\x06R\x11reserveForStoreId\x12\x1d\n" +
 	"\n" +
@@ -2898,7 +2916,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"isRecovery\x12\x19\n" +
 	"\bstore_id\x18\x05 \x01(\x06R\astoreId\x12\x18\n" +
 	"\aaddress\x18\x06 \x01(\tR\aaddress\x12\x18\n" +
-	"\aleading\x18\a \x01(\bR\aleading\"\x8e\a\n" +
+	"\aleading\x18\a \x01(\bR\aleading\x12%\n" +
+	"\x0erecovery_nonce\x18\b \x01(\x04R\rrecoveryNonce\"\xb5\a\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
@@ -2918,7 +2937,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x11supported_version\x18\x0e \x01(\rR\x10supportedVersion\x12\x1f\n" +
 	"\vinstance_id\x18\x0f \x01(\x06R\n" +
 	"instanceId\x12Q\n" +
-	"\x14revoked_certificates\x18\x10 \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x1aC\n" +
+	"\x14revoked_certificates\x18\x10 \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x12%\n" +
+	"\x0erecovery_nonce\x18\x11 \x01(\x04R\rrecoveryNonce\x1aC\n" +
 	"\x15FounderAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +

@@ -264,6 +264,7 @@ func (m *ProbeRequest) CloneVT() *ProbeRequest {
 	r.StoreId = m.StoreId
 	r.Address = m.Address
 	r.Leading = m.Leading
+	r.RecoveryNonce = m.RecoveryNonce
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -292,6 +293,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.ClusterVersion = m.ClusterVersion
 	r.SupportedVersion = m.SupportedVersion
 	r.InstanceId = m.InstanceId
+	r.RecoveryNonce = m.RecoveryNonce
 	if rhs := m.MetaAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1481,6 +1483,9 @@ func (this *ProbeRequest) EqualVT(that *ProbeRequest) bool {
 	if this.Leading != that.Leading {
 		return false
 	}
+	if this.RecoveryNonce != that.RecoveryNonce {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1588,6 +1593,9 @@ func (this *Identity) EqualVT(that *Identity) bool {
 				return false
 			}
 		}
+	}
+	if this.RecoveryNonce != that.RecoveryNonce {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3295,6 +3303,11 @@ func (m *ProbeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryNonce != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNonce))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Leading {
 		i--
 		if m.Leading {
@@ -3377,6 +3390,13 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveryNonce != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNonce))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.RevokedCertificates) > 0 {
 		for iNdEx := len(m.RevokedCertificates) - 1; iNdEx >= 0; iNdEx-- {
@@ -5811,6 +5831,9 @@ func (m *ProbeRequest) SizeVT() (n int) {
 	if m.Leading {
 		n += 2
 	}
+	if m.RecoveryNonce != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryNonce))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5894,6 +5917,9 @@ func (m *Identity) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RecoveryNonce != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryNonce))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8393,6 +8419,25 @@ func (m *ProbeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Leading = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryNonce", wireType)
+			}
+			m.RecoveryNonce = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryNonce |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8989,6 +9034,25 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryNonce", wireType)
+			}
+			m.RecoveryNonce = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryNonce |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15445,6 +15509,25 @@ func (m *ProbeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Leading = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryNonce", wireType)
+			}
+			m.RecoveryNonce = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryNonce |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16061,6 +16144,25 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryNonce", wireType)
+			}
+			m.RecoveryNonce = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryNonce |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
