@@ -8,6 +8,25 @@ A model reader of the history listed these. None gives a wrong answer. No code w
 | Two altered bytes or a bad block in a table or the MANIFEST lose the store. So does damage to a WAL whose segments are gone. | Only [one byte](bug-flipped-index-bits.md) of a table or MANIFEST is corrected. | Parity or a second copy, also on a full disk | `TestTwoAlteredBytesOfTheManifestLoseNoStore` |
 | A record without an intact copy stops a new replica until it is truncated. | A log cannot hold a hole. | [A new entry type](remaining-damage-faults.md#not-fixed-a-rebuild-past-an-applied-entry-without-an-intact-copy) | `TestRebuildPassesARecordWithoutAnIntactCopy`, `TestRebuildPassesASideFileWithoutAnIntactCopy` |
 
+## Why the first two lose the store
+
+A store may vote under its ID only if it has every vote and entry that it has acknowledged (I7).
+
+- **Two frames.** Both copies of the first frame's summary are gone. It may have held a vote or an entry of any group that has written nothing since. A history with that write and
+  one without it leave the same intact bytes, so no start can tell which replicas have forgotten something. The peers cannot prove it either, unless every one of them answers.
+- **Two bytes.** A block of n bytes has about 32,000 n² alterations of two bytes, and a checksum of 32 bits. For a table's block of 16 KiB, about 2,000 of them fit the checksum,
+  so a correction would be a guess. A short MANIFEST record has fewer, but a match no longer proves that only two bytes were altered: at 100 bytes, 7% of arbitrary damage has one.
+
+Another copy would move the limit to three faults, at the cost of a write in each commit. The lost store keeps its files, so the fault costs availability and no record.
+Three real nodes, with the damage at different positions, and then `recover meta` and `recover group --all`:
+
+| Damage | Lost stores | Acknowledged records read back |
+|---|---|---|
+| 8 KiB of frames after a crash | 2, and 3 | 300 of 300 |
+| Two bytes of the MANIFEST | 3 | 3,000 of 3,000 |
+| Two bytes of a table's first block | 2, and 3 | 3,000 of 3,000 |
+| Two bytes near a table's end | 3 | 3,000 of 3,000 |
+
 ## An attempt at the third, which was not merged
 
 After 30 failed reads of an applied entry, the leader sent a substitute with its index, term and totals, unless it was a membership change.

@@ -76,3 +76,35 @@ func checkLossOfTheOnlyCopy(t *testing.T, losesMetaGroup bool) {
 	requireSameBytes(t, payload+"last-record", sh.run("read", "g", "--raw"))
 	waitUntil(t, "the former replicas are destroyed", func() bool { return countFormerFiles() == 0 })
 }
+
+func TestRecoverGroupFailsWhenItsOnlyCopyIsLost(t *testing.T) {
+	t.Parallel()
+	payload := generateData(1, sideloadedBytes)
+	sh, cluster, preview := startStoppedGroups(t, devcluster.Config{FaultLayer: true}, func(sh shell) {
+		sh.run("group", "create", "g")
+		sh.withInput(payload).run("append", "g")
+		waitForReplicas(t, sh, "g")
+	}, damagedTail{"g", 1, []string{"damaged-record", "last-record"}})
+	isRecipient := func(node *devcluster.Node) bool { return strings.Contains(preview, " from "+node.Address+";") }
+	recipient, others := cluster.Nodes[slices.IndexFunc(cluster.Nodes, isRecipient)], slices.DeleteFunc(slices.Clone(cluster.Nodes), isRecipient)
+	failWrites := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "side/*", Error: faultfs.EIO}
+	for _, node := range others {
+		require.NoError(t, node.SetDiskFaults(t.Context(), faultfs.Faults{Rules: []faultfs.Rule{failWrites}}))
+	}
+	formerID, output := sh.listGroupIDs()["g"], make(chan string, 1)
+	go func() {
+		_, stderr, _ := sh.tryRun("recover", "group", "g", "--accept-data-loss", "--fill-lost", "--timeout", "60s")
+		output <- stderr
+	}()
+	waitUntil(t, "the group is replaced", func() bool { return sh.listGroupIDs()["g"] != formerID })
+	devtest.KillNodes(t, recipient)
+	zeroFiles(t, recipient, "db/MANIFEST-*")
+	devtest.StartNodes(t, recipient)
+	require.Contains(t, <-output, "group g has lost its copy on "+recipient.Address)
+
+	for _, node := range others {
+		require.NoError(t, node.SetDiskFaults(t.Context(), faultfs.Faults{}))
+	}
+	sh.run("recover", "group", "g", "--accept-data-loss", "--fill-lost")
+	requireSameBytes(t, payload+"last-record", sh.run("read", "g", "--raw"))
+}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,7 @@ import (
 const (
 	acceptDataLossFlag    = "accept-data-loss"
 	maxRecoveriesInFlight = 256
+	lossCheckTimeout      = 30 * time.Second
 )
 
 var (
@@ -166,19 +168,43 @@ func describeRecovery(result *api.RecoverGroupResponse) string {
 	return text
 }
 
-// waitUntilWritable waits until each recovered group has three voters.
+// waitUntilWritable waits until each recovered group has three voters, or has lost the copies that it had.
 func waitUntilWritable(ctx context.Context, s *session, results []*api.RecoverGroupResponse) error {
-	isPending := map[uint64]bool{}
+	isRecovered := map[uint64]bool{}
+	for _, result := range results {
+		isRecovered[result.GroupId] = true
+	}
+	var lossError error
 	err := pollUntil(ctx, func() (bool, error) {
 		routes, err := s.client.ListGroups(ctx, "")
-		clear(isPending)
-		for _, route := range routes {
-			isPending[route.GetGroupId()] = len(route.GetReplicas()) < 3
+		pending := slices.DeleteFunc(routes, func(route *api.Route) bool { return !isRecovered[route.GetGroupId()] || len(route.GetReplicas()) >= 3 })
+		if len(pending) == 0 {
+			return true, err
 		}
-		return !slices.ContainsFunc(results, func(result *api.RecoverGroupResponse) bool { return isPending[result.GroupId] }), err
+		lossError = checkCopiesRemain(ctx, s, pending)
+		return lossError != nil, err
 	})
 	if err != nil {
 		return fmt.Errorf("the recovered groups are readable, and become writable once the cluster has copied them to 3 nodes: %w", err)
+	}
+	return lossError
+}
+
+// checkCopiesRemain fails if a lost store has left one of the recovered groups without a majority. It ignores failed requests, which the next poll repeats.
+func checkCopiesRemain(ctx context.Context, s *session, routes []*api.Route) error {
+	ctx, cancel := context.WithTimeout(ctx, lossCheckTimeout)
+	defer cancel()
+	status, _ := s.client.GetClusterStatus(ctx)
+	for _, route := range routes {
+		// A lost store can share its address with the store that has the group, so a preview decides.
+		if slices.ContainsFunc(status.GetNodes(), func(node *api.NodeStatus) bool {
+			return node.State == api.NodeState_NODE_STATE_LOST && slices.Contains(route.Replicas, node.Address)
+		}) {
+			_, err := s.client.RecoverGroup(ctx, &api.RecoverGroupRequest{Group: route.Group, GroupId: route.GroupId, BeforeOffset: new(uint64)})
+			if err == nil || api.GetCode(err) == api.Code_CODE_NOT_FOUND {
+				return fmt.Errorf("group %s has lost its copy on %s before 3 nodes had one: repeat the command", route.Group, strings.Join(route.Replicas, " or "))
+			}
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/testing/diskdamage"
 )
 
@@ -74,7 +76,9 @@ func TestNodeWithADamagedTableTransfersItsLeaderships(t *testing.T) {
 }
 
 // invertMiddleOfLargestTable alters more bytes than a checksum can correct. A second call restores them.
-func (n *testNode) invertMiddleOfLargestTable() {
+func (n *testNode) invertMiddleOfLargestTable() { n.invertLargestTableAt(50) }
+
+func (n *testNode) invertLargestTableAt(positionPercent int64) {
 	t, directory := n.cluster.t, n.options.Directory+"/db/"
 	names, err := n.baseFS.List(directory)
 	require.NoError(t, err)
@@ -88,7 +92,31 @@ func (n *testNode) invertMiddleOfLargestTable() {
 	file, err := n.baseFS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	for offset := range int64(8) {
-		require.NoError(t, diskdamage.FlipBit(file, sizeBytes/2+offset, 0))
+		require.NoError(t, diskdamage.FlipBit(file, sizeBytes*positionPercent/100+offset, 0))
 	}
 	require.NoError(t, file.Close())
+}
+
+func TestCloneReadsKeysPastADamagedBlockOfTheKeyIndex(t *testing.T) {
+	const keyCount = 4000
+	runDamageTest(t, func(t *testing.T, c *testCluster) {
+		g, _ := c.createAppliedGroup(1)
+		g.appendKeys(0, keyCount)
+		time.Sleep(sweepTime)
+		n := c.nodes[0]
+		require.NoError(t, n.store.Compact(n.ctx))
+		n.restart() // It empties the block cache.
+		n.invertLargestTableAt(80)
+		defer n.invertLargestTableAt(80) // The harness ends with a check of all tables.
+		descriptor := catalog.NewDescriptor(cloneGroupID, "clone", []uint64{n.StoreID()})
+		_, err := n.CloneReplica(t.Context(), &pb.CloneRequest{SourceGroupId: g.id, Group: descriptor})
+		require.NoError(t, err)
+		clonedCount := 0
+		require.NoError(t, n.store.VisitKeys(cloneGroupID, 0, math.MaxUint64, func(*pb.KeyRecord) bool {
+			clonedCount++
+			return true
+		}))
+		require.Equal(t, keyCount, clonedCount)
+		require.NoError(t, n.Err())
+	})
 }

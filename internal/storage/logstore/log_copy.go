@@ -55,5 +55,30 @@ func (s *Store) ReadEntryPage(groupID, afterIndex uint64, response *pb.CopyRespo
 
 // ReadKeyPage adds a page of the group's key records after afterSequence to response.
 func (s *Store) ReadKeyPage(groupID, afterSequence uint64, response *pb.CopyResponse) error {
-	return s.VisitKeys(groupID, afterSequence, math.MaxUint64, (&pb.CopyPage{Response: response}).AddKey)
+	page := &pb.CopyPage{Response: response}
+	err := s.VisitKeys(groupID, afterSequence, math.MaxUint64, func(record *pb.KeyRecord) bool {
+		afterSequence = record.Result.GetSequence()
+		return page.AddKey(record)
+	})
+	if errors.Is(err, ErrDamaged) {
+		return s.readUnindexedKeyPage(groupID, afterSequence, page)
+	}
+	return err
+}
+
+// readUnindexedKeyPage continues page from the records' second copies, because the loss of a store that a recovery reads can cost other groups their only replica.
+func (s *Store) readUnindexedKeyPage(groupID, afterSequence uint64, page *pb.CopyPage) error {
+	const maxSequenceCount = 1 << 16 // The records are sorted in memory (I8).
+	var firstSequence uint64 = math.MaxUint64
+	err := scanKeys(s.reader, makeGroupBounds(prefixKey, groupID), func(record *pb.KeyRecord) bool {
+		if sequence := record.Result.GetSequence(); sequence > afterSequence {
+			firstSequence = min(firstSequence, sequence)
+		}
+		return true
+	})
+	if err != nil || firstSequence == math.MaxUint64 {
+		return err
+	}
+	page.Response.Through = min(page.Response.Through, firstSequence+maxSequenceCount)
+	return s.visitUnindexedKeys(groupID, afterSequence, page.Response.Through, page.AddKey)
 }
