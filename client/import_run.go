@@ -76,7 +76,7 @@ func (g *groupRun) listPending() {
 		switch {
 		case file.result.Err != nil:
 			return
-		case file.result.Duplicate && !file.lacksID:
+		case file.result.Duplicate && !file.lacksID && !file.lacksSource:
 			file.reportDone()
 		default:
 			g.pending = append(g.pending, file)

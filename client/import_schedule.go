@@ -136,7 +136,9 @@ func (s *importScheduler) startChecks() {
 				err = g.queryChunk(s.ctx, nil)
 			}
 			if err == nil && !g.isChecked {
-				err = g.check(s.ctx)
+				if err = g.check(s.ctx); err == nil && !s.isDryRun {
+					g.storeSources(s.ctx)
+				}
 			}
 			s.events <- func() {
 				if g.queryTimeoutCount > timeoutCount && g.group != nil {
