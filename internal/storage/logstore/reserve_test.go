@@ -3,6 +3,7 @@ package logstore
 import (
 	"log/slog"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -157,4 +158,19 @@ func TestOpenDoesNotRepeatAFlushWithoutSpace(t *testing.T) {
 	case <-time.After(testTimeout):
 		t.Fatalf("Open has not returned after %s", testTimeout)
 	}
+}
+
+// The file may have a bad block, on which every later rewrite would fail.
+func TestBallastIsNotReusedAfterAWriteError(t *testing.T) {
+	runOnSegments(t, func(t *testing.T, n *testNode) {
+		sizeBytes := n.truncateHalfOnFullDisk(22)
+		rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationWrite}, PathPattern: "*.data", Count: 1, Error: faultfs.EIO}
+		require.NoError(t, n.fs.SetFaults(faultfs.Faults{FreeBytes: new(int64(0)), Rules: []faultfs.Rule{rule}}))
+		n.fs.StartTrace()
+		time.Sleep(30 * time.Second)
+		renames := slices.DeleteFunc(n.fs.TakeTrace(), func(event faultfs.Event) bool { return event.Operation != faultfs.OperationRename })
+		require.Equal(t, rewriteBallastPath, renames[0].Path)
+		require.NotEqual(t, renames[0].NewPath, renames[1].Path, "the failed file became the ballast again")
+		require.LessOrEqual(t, n.store.segments.GetSizeBytes(), sizeBytes*3/5)
+	})
 }

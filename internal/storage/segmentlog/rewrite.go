@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // The functions of this file require maintenanceToken.
@@ -96,6 +98,8 @@ func (r *rewrite) moveRows(ctx context.Context, victims []*segment) (err error) 
 	err = r.copyBesideCheckpoints(ctx, victims)
 	l.recordSize(r.writer)
 	if err := errors.Join(err, r.writer.file.Close()); err != nil {
+		// A file with a bad block must not become the ballast.
+		r.writer.segment.hasDamage.Store(!disk.IsFull(err) && ctx.Err() == nil)
 		// On a full disk, a checkpoint may need the space.
 		return fmt.Errorf("write %s: %w", r.writer.segment.path, errors.Join(err, l.removeSegment(r.writer.segment)))
 	}
