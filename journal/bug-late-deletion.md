@@ -23,11 +23,11 @@ can starve a deletion. Deletions are ordered only from cluster version 4.
 **Fix.** `restore` creates an existing name too. An import sends `CreateGroups` with `existing_only`, which a writer may do: in one batch for most groups,
 and alone, with a query's timeout, for each that needs its leader. HTTP `PUT` and `DELETE` take `catalog_version`.
 
-A deletion without a version gets that of its arrival, and never a later one. The meta leader returns the ages of its latest versions, and the node takes the latest that
+A change without a version gets that of its arrival, and never a later one. The meta leader returns the ages of its latest versions, and the node takes the latest that
 is older than the request. The version of the node's last report would refuse a `DELETE` within a second of a `PUT`, and a timeout for the read would leave a window.
 
 **Limits.** No server can tell a request without a version from a new one if it was delayed before a node read it. Appends and imports without `--create` work without
-the meta group, so they cannot write to the catalog. Other requests without a version still begin when their node has read one.
+the meta group, so they cannot write to the catalog.
 
 **Tests.** `TestDelayedDeletionUndoesNoLaterImportThatCreatesGroups`, `TestUnsettledDeletionDelaysNoOtherGroupOfAnImport`, `TestWriterSupersedesDeletionsAndCreatesNoGroup`,
-`TestDelayedDeletionUndoesNoLaterRestore`, `TestDelayedHTTPRequestUndoesNoLaterCreationOrDeletion`, `TestNodeAppliesNoHTTPDeletionAfterALaterCreation`.
+`TestDelayedDeletionUndoesNoLaterRestore`, `TestDelayedHTTPRequestUndoesNoLaterCreationOrDeletion`, `TestNodeAppliesNoHTTPDeletionAfterALaterCreation`, `TestNodeAppliesNoHTTPCreationAfterALaterDeletion`.

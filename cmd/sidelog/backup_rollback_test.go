@@ -14,11 +14,11 @@ import (
 
 func rollBackAfterBackup(t *testing.T) (_ shell, directory string) {
 	sh, cluster := startCluster(t, devcluster.Config{})
-	return sh, rollBackCluster(sh, cluster)
+	return sh, rollBackCluster(sh, cluster, "lost-1")
 }
 
-// rollBackCluster saves the groups lost-1 and lost-2, and returns all nodes to copies from before their creation.
-func rollBackCluster(sh shell, cluster *devcluster.Cluster) (directory string) {
+// rollBackCluster saves the groups lost-1 and lost-2 and a record of filledName, and returns all nodes to copies from before their creation.
+func rollBackCluster(sh shell, cluster *devcluster.Cluster, filledName string) (directory string) {
 	t := sh.t
 	directory = t.TempDir()
 	sh.run("group", "create", "kept")
@@ -29,7 +29,7 @@ func rollBackCluster(sh shell, cluster *devcluster.Cluster) (directory string) {
 	devtest.StartNodes(t, cluster.Nodes...)
 	sh.run("group", "create", "lost-1")
 	sh.run("group", "create", "lost-2")
-	sh.withInput("saved").run("append", "lost-1")
+	sh.withInput("saved").run("append", filledName)
 	sh.run("backup", directory)
 	require.NoError(t, cluster.Stop())
 	for _, node := range cluster.Nodes {
@@ -158,11 +158,41 @@ func TestBackupAfterARollbackAtVersion3(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.StartVersion3Cluster(t)
 	sh := shell{t: t, addresses: cluster.Addresses()}
-	directory := rollBackCluster(sh, cluster)
+	directory := rollBackCluster(sh, cluster, "lost-1")
 	createTruncatedReplacement(sh)
 	var violation error
 	if _, _, err := sh.tryRun("backup", directory, "lost-1"); err == nil {
 		violation = errors.New("backup took another group with the name and the ID of lost-1 for its continuation")
 	}
 	knownbug.ExpectFailure(t, "A group that was last saved before cluster version 4, and that a rollback has lost, can count as deleted", violation)
+}
+
+func TestBackupAfterARollbackAndTheTruncationOfReusedOffsets(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	directory := rollBackCluster(sh, cluster, "kept")
+	sh.withInput("other").run("append", "kept")
+	sh.run("truncate", "kept", "--before", "1")
+	var violation error
+	if _, _, err := sh.tryRun("backup", directory, "kept"); err == nil {
+		violation = errors.New("backup took the truncation of another record at offset 0 for that of the saved one")
+	}
+	knownbug.ExpectFailure(t, "Records that a rollback has lost can count as truncated", violation)
+}
+
+func TestBackupLeavesOutGroupsThatALaterMetaLeaderHasDeleted(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	directory := t.TempDir()
+	for _, name := range []string{"deleted-1", "deleted-2"} {
+		sh.run("group", "create", name)
+		sh.run("backup", directory)
+		require.NoError(t, cluster.Stop())
+		devtest.StartNodes(t, cluster.Nodes...)
+	}
+	sh.run("group", "create", "kept")
+	sh.run("group", "delete", "deleted-1")
+	sh.run("group", "delete", "deleted-2")
+	sh.run("backup", directory)
+	require.NotContains(t, sh.run("generation", "list", directory, "--generation", "3"), "deleted-")
 }

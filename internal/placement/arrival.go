@@ -1,6 +1,6 @@
 package placement
 
-// A deletion that names no catalog version begins at the version of its arrival. Its node
+// A change that names no catalog version begins at the version of its arrival. Its node
 // may reach the meta leader much later, so it derives that version from the versions' ages.
 
 import (
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/catalogversion"
 )
 
 const (
@@ -28,6 +29,26 @@ func (t *changeTable) listVersionAges() []uint64 {
 		agesUs = append(agesUs, uint64(now.Sub(applyTime).Microseconds()))
 	}
 	return agesUs
+}
+
+// runAtVersion calls change at the version that the request names, or else at that of arrivalTime. It never begins
+// again at a later one, because the caller may have given up. A caller that still waits gets an error that it retries.
+func runAtVersion[Response any](ctx context.Context, s *Service, arrivalTime time.Time, change func(context.Context) (*Response, error)) (*Response, error) {
+	version, err := catalogversion.ParseIncomingVersion(ctx)
+	if err != nil {
+		return nil, err
+	} else if version != 0 || isForwarded(ctx) {
+		return change(catalogversion.WithVersion(ctx, version))
+	}
+	if version, err = s.readVersionAt(ctx, arrivalTime); err != nil {
+		return nil, err
+	}
+	response, err := change(catalogversion.WithVersion(ctx, version))
+	if failure := api.AsError(err).CloneVT(); failure.GetSuperseded() && failure.Outcome == api.Outcome_OUTCOME_REFUSED {
+		failure.Code = api.Code_CODE_UNAVAILABLE
+		return nil, failure
+	}
+	return response, err
 }
 
 // readVersionAt returns a catalog version that had committed by arrivalTime. The delay of a

@@ -117,20 +117,11 @@ func shouldRepeatChange(err error) bool {
 	return control.NeedsLiveness(err) || errors.Is(err, errChangePending)
 }
 
-// runChangeOnLeader is runOnLeader for a request that changes a setting. If the caller
-// names no catalog version, this node reads one, so that at least its own retries are ordered.
+// runChangeOnLeader is runOnLeader for a request that changes a setting, and has just arrived.
 func runChangeOnLeader[Request, Response any](
 	ctx context.Context, s *Service, request Request,
 	local func(*leader, context.Context, Request) (*Response, error),
 	remote func(api.ClusterClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
 ) (*Response, error) {
-	version, err := catalogversion.ParseIncomingVersion(ctx)
-	if err != nil {
-		return nil, err
-	}
-	change := func(ctx context.Context) (*Response, error) { return runOnLeader(ctx, s, request, local, remote) }
-	if version != 0 || isForwarded(ctx) {
-		return change(catalogversion.WithVersion(ctx, version))
-	}
-	return catalogversion.RunChange(ctx, func(request *api.ResolveGroupsRequest) (*api.Routes, error) { return s.ResolveGroups(ctx, request) }, change)
+	return runAtVersion(ctx, s, time.Now(), func(ctx context.Context) (*Response, error) { return runOnLeader(ctx, s, request, local, remote) })
 }

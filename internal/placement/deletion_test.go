@@ -3,10 +3,10 @@ package placement_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -126,12 +126,22 @@ func TestUnsettledDeletionBlocksNoOtherCreation(t *testing.T) {
 }
 
 func TestNodeAppliesNoHTTPDeletionAfterALaterCreation(t *testing.T) {
+	require.Nil(t, delayHTTPRequest(t, http.MethodDelete, func(*client.Group) error { return nil }).Error)
+}
+
+func TestNodeAppliesNoHTTPCreationAfterALaterDeletion(t *testing.T) {
+	route := delayHTTPRequest(t, http.MethodPut, func(group *client.Group) error { return group.Delete(t.Context(), false) })
+	require.Equal(t, api.Code_CODE_GROUP_NOT_FOUND, route.Error.GetCode())
+}
+
+// delayHTTPRequest pauses a node that has read a request for group "g", until after another creation and changeGroup. It returns the final route.
+func delayHTTPRequest(t *testing.T, method string, changeGroup func(*client.Group) error) *api.Route {
 	h := startHarness(t, devcluster.Config{NodeCount: 3})
 	leader := h.findMetaLeader()
 	receiver, groupID := h.pickOther(leader), h.createGroups(h.connect(leader), 3, "g")[0].GroupId
 	others := slices.DeleteFunc(slices.Clone(h.Nodes), func(node *devcluster.Node) bool { return node == receiver })
 	require.NoError(t, errors.Join(others[0].Pause(), others[1].Pause()))
-	request, err := http.NewRequestWithContext(h.ctx, http.MethodDelete, fmt.Sprintf("http://%s/v1/groups/g?group_id=%d", receiver.Address, groupID), nil)
+	request, err := http.NewRequestWithContext(h.ctx, method, fmt.Sprintf("http://%s/v1/groups/g?group_id=%d", receiver.Address, groupID), nil)
 	require.NoError(t, err)
 	statusCodes := make(chan int, 1)
 	go func() {
@@ -141,12 +151,20 @@ func TestNodeAppliesNoHTTPDeletionAfterALaterCreation(t *testing.T) {
 			_ = response.Body.Close()
 		}
 	}()
-	h.waitUntil(func(check *assert.CollectT) { require.Contains(check, receiver.ReadLogTail(), "result=started") })
-	time.Sleep(200 * time.Millisecond) // The audit line precedes the handler.
+	h.waitUntil(func(check *assert.CollectT) {
+		request, err := http.NewRequestWithContext(h.ctx, http.MethodGet, "http://"+receiver.Address+"/debug/pprof/goroutine?debug=1", nil)
+		require.NoError(check, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(check, err)
+		stacks, err := io.ReadAll(response.Body)
+		require.NoError(check, errors.Join(err, response.Body.Close()))
+		require.Contains(check, string(stacks), "(*Service).ResolveGroups", "the node does not wait for a catalog version")
+	})
 	require.NoError(t, errors.Join(receiver.Pause(), others[0].Resume(), others[1].Resume()))
-	_, err = devtest.NewClient(t, client.Config{Addresses: []string{leader.Address}}).CreateGroup(h.ctx, "g", 3)
-	require.NoError(t, errors.Join(err, receiver.Resume()))
+	group, err := devtest.NewClient(t, client.Config{Addresses: []string{leader.Address}}).CreateGroup(h.ctx, "g", 3)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(changeGroup(group), receiver.Resume()))
 
 	require.Contains(t, []int{http.StatusConflict, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, <-statusCodes)
-	require.Equal(t, groupID, h.resolve(h.connect(leader), "g").GroupId)
+	return h.resolve(h.connect(leader), "g")
 }

@@ -190,15 +190,9 @@ func (s *Service) DeleteGroup(ctx context.Context, request *api.DeleteGroupReque
 		}
 		request = &api.DeleteGroupRequest{Group: request.Group, GroupId: routes.Routes[0].GroupId, Force: request.Force}
 	}
-	// Unlike runChangeOnLeader, this never begins again at a later version: the caller may have given up before the creation that superseded it.
-	version, err := catalogversion.ParseIncomingVersion(ctx)
-	if err == nil && version == 0 && !isForwarded(ctx) {
-		version, err = s.readVersionAt(ctx, arrivalTime)
-	}
-	if err != nil {
-		return nil, err
-	}
-	response, err := runOnLeader(catalogversion.WithVersion(ctx, version), s, request, (*leader).deleteGroup, api.ClusterClient.DeleteGroup)
+	response, err := runAtVersion(ctx, s, arrivalTime, func(ctx context.Context) (*api.DeleteGroupResponse, error) {
+		return runOnLeader(ctx, s, request, (*leader).deleteGroup, api.ClusterClient.DeleteGroup)
+	})
 	if failure := api.AsError(err); failure.GetCode() == api.Code_CODE_GROUP_NOT_FOUND && failure.Outcome == api.Outcome_OUTCOME_UNKNOWN {
 		return &api.DeleteGroupResponse{}, nil // an earlier attempt succeeded
 	}
