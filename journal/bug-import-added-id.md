@@ -12,6 +12,11 @@
 - **Cost:** One request, one Raft entry and three key records for each added ID. That write waits for disk space, and is refused during a restore.
 - **Not covered:** Cluster version 3 has no entry for the ID, and an earlier `sidelog import` sends only the check, as its dry run does.
   A refusal would break their documented reruns, so both still report a duplicate. The next run of this release at version 4 stores the ID.
+  That duplicate and its exit code 0 are true: the bytes are in the log once. The wrong answer is a later "saved" from another path. That run cannot
+  refuse either, because the group's keys are the same as if the ID had never been listed, and a new ID with equal bytes must be saved.
+  `upgrade_required` in the first run would contradict the manual of 9e0eb49, by which IDs need version 3 and adding them imports nothing again.
+  The only entry of version 3 that stores keys without a record is a restore step. A leader of 9e0eb49 would neither propose it for an ID nor
+  read the ID by its original offset, so the answer would depend on the leader's release.
 - **Tests:** `sidelog.TestImportJob/StoredID` and `MovedFileID`, `node.TestDuplicateAppendStoresAddedID`, `logmerge.TestMergeDropsAddedIDOfLostRecord`.
   `simulation.TestRandomFaults` repeats every fourth seed with competing IDs.
   `TestImportJob/AddedIDs` had asserted two effects of the bug: a changed ID imported nothing, and a copy with an added ID was ambiguous.

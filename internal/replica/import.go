@@ -158,7 +158,7 @@ func (q *ImportQuery) decide(findAny keyFinder, byName, bySource *pb.KeyRecord) 
 	saved := findBytes(q.File.Name, q.File.Copy)
 	switch named := byName.GetImportFile(); {
 	case !q.File.NameIsId:
-	case named.GetNameIsId() && named.Copy == q.File.Copy && bytes.Equal(byName.Digest, q.Digest):
+	case named.GetNameIsId() && bytes.Equal(byName.Digest, q.Digest):
 		saved = byName // The key may belong to an equal file whose name is this ID.
 	case saved == nil && !named.GetNameIsId():
 		saved = q.findCopyWithoutID(findAny, q.File.Name)
