@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -57,14 +58,17 @@ func (s *server) auditRequest(ctx context.Context, method string, request any, e
 	s.writeAuditLine(caller, method, request, result)
 }
 
+// writeAuditLine calls the handler directly, so that no log level omits the line.
 func (s *server) writeAuditLine(caller *session, method string, request any, result string) {
 	var forwarder slog.Attr // The zero value is not logged.
 	if caller.origin != nil {
 		forwarder = slog.String("forwarded_by", caller.RemoteAddr().String())
 	}
-	s.config.Logger.LogAttrs(context.Background(), slog.LevelInfo, "audit", slog.String("operation", path.Base(method)),
+	record := slog.NewRecord(time.Now(), slog.LevelInfo, "audit", 0)
+	record.AddAttrs(slog.String("operation", path.Base(method)),
 		slog.String("caller", caller.identity.Name), slog.String("serial", caller.identity.Serial), slog.String("remote_address", caller.getCallerAddress()),
 		slog.String("issuer", caller.identity.Issuer), slog.Any("request", describeMessage(request.(proto.Message).ProtoReflect())), slog.String("result", result), forwarder)
+	_ = s.config.Logger.Handler().Handle(context.Background(), record) // A failure cannot be logged.
 }
 
 // describeMessage returns the fields that are set, each cut to a bounded length.

@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"log/slog"
+	"net"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -12,6 +15,15 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/security"
 )
+
+func TestAuditLinesIgnoreTheLogLevel(t *testing.T) {
+	var output strings.Builder
+	s := &server{}
+	s.config.Logger = slog.New(slog.NewTextHandler(&output, &slog.HandlerOptions{Level: slog.LevelError}))
+	connection, _ := net.Pipe()
+	s.writeAuditLine(&session{Conn: connection, identity: &security.Identity{Name: "admin"}}, api.Cluster_DeleteGroup_FullMethodName, &api.DeleteGroupRequest{Group: "g"}, "ok")
+	require.Contains(t, output.String(), "msg=audit operation=DeleteGroup caller=admin")
+}
 
 func TestAuditLogNamesRevokedCallersAndUnfinishedRequests(t *testing.T) {
 	t.Parallel()
