@@ -19,4 +19,4 @@ its voters, because the former copies, which may be intact, go without a check o
 `node.TestRecoveredGroupGrowsOnlyWithIntactSideFiles`.
 
 **On four processes**, the new replica had no record after 45 s. Now it votes within 15 s and serves the later record, and `verify` counts its missing file.
-When the lost node returned, its copy repaired the three others.
+When the lost node returned, its copy repaired the three others, and it then left the group.
