@@ -8,6 +8,7 @@
   because a run that another file blocks reports duplicates too; the file's turn repeats a failed request. A file with a saved SHA-256 is still
   not opened, but its inode is looked up. The former path keeps its record, which needs two more rules: two listed files with one record are
   ambiguous, and a file that was moved aside is not superseded by a correction of another file that took its name.
+  A new copy of a moved file can be ambiguous in the run that stores the move, and is then saved by the next one (seeds 173 and 272 of the model test).
 - **Rejected:** Reporting the file as blocked in a failed run, as for an ID. It would still be saved twice, and `--remaining` would list saved files.
 - **Cost:** One request, one Raft entry and up to two key records for each changed path or inode, and once for each file of an earlier release.
 - **Tests:** `sidelog.TestImportRerun/RenamedAndReplaced` and `FormerPath`, and `TestImportModel`, which compares random histories with the manual.

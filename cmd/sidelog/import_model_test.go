@@ -206,7 +206,9 @@ func (m *importModel) importFiles(files []*modelFile) {
 		for _, file := range files {
 			result := results[file.path]
 			if result.Offset == nil {
-				require.False(m.t, hasCompleteRun && !result.Blocked, "refusal of %s beside a complete run: %s", file.path, result.Error)
+				// An ambiguity can end once a run has stored the path of a moved file. A change cannot.
+				isChanged := !result.Blocked && strings.Contains(result.Error, "has changed")
+				require.False(m.t, hasCompleteRun && isChanged, "refusal of %s beside a complete run: %s", file.path, result.Error)
 				require.True(m.t, result.Blocked || result.Code == "key_conflict" && m.mayRefuse(file, files, corrects), "false refusal of %s: %s", file.path, result.Error)
 				continue
 			}
