@@ -18,10 +18,10 @@ const (
 // activeCall is a gRPC call or an HTTP request. It is charged for itself, for each
 // request before that is read, and for each response until that has left the process (I8).
 type activeCall struct {
-	memory    *clientMemory
-	caller    *session
-	requests  requestPools
-	responses *memory.Pool
+	memory                                   *clientMemory
+	caller                                   *session
+	requests                                 requestPools
+	responses, uploadPrefixes, routedAppends *memory.Pool
 	// response is the memory of the response that the handler builds. Only the handler uses it.
 	response memory.Charge
 
@@ -61,7 +61,7 @@ func getActiveCall(ctx context.Context) *activeCall {
 func (m *clientMemory) newCall(ctx context.Context) *activeCall {
 	return &activeCall{
 		memory: m, caller: getSession(ctx), requests: m.ordinary, responses: m.responses, response: m.responses.NewCharge(),
-		ownPool: m.ordinary.buffered, ownBytes: callBytes,
+		ownPool: m.ordinary.buffered, ownBytes: callBytes, uploadPrefixes: m.uploadPrefixes, routedAppends: m.routedAppends,
 	}
 }
 
@@ -182,7 +182,7 @@ func (c *activeCall) releaseRequestLocked() {
 
 // reserveUploadPrefix waits for the buffer in which an upload that may be an inline record is collected.
 func (c *activeCall) reserveUploadPrefix(ctx context.Context, header *api.UploadHeader) (release func(), err error) {
-	pool, sizeBytes := c.memory.uploadPrefixes, int64(header.GetSizeBytes())
+	pool, sizeBytes := c.uploadPrefixes, int64(header.GetSizeBytes())
 	switch {
 	case header.SizeBytes == nil:
 		// The buffer grows by doubling.

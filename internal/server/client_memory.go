@@ -21,19 +21,24 @@ type requestPools struct {
 	buffered *memory.Pool
 }
 
+// hopPools replaces the pools that a call waits for, if another node has forwarded it. That node
+// holds its own memory until the call is served, so two nodes would otherwise wait for each other.
+type hopPools struct {
+	requests, largeRequests, uploads, newUploads, uploadPrefixes *memory.Pool
+}
+
 // clientMemory accounts for everything that gRPC and HTTP clients occupy (I8).
 type clientMemory struct {
 	address string
 	ledger  *memory.Ledger
 	// control is for the methods of isControlMethod and isControlRoute.
 	ordinary, uploads, control, peers requestPools
-	// forwarded replaces the small and bulk pools of ordinary for the requests that other nodes forward.
-	forwarded requestPools
-	// newForwardedUploads does the same for the bulk pool of uploads.
-	newForwardedUploads *memory.Pool
+	// relayed is for the calls with origin.mayRelay, and forwarded for the other calls with an origin.
+	forwarded, relayed hopPools
 	// routedAppends holds the appends of streams that this node may have to forward, until they are answered.
-	routedAppends              *memory.Pool
-	connections, subscriptions *memory.Pool
+	// relayedAppends replaces it for the streams with origin.mayRelay.
+	routedAppends, relayedAppends *memory.Pool
+	connections, subscriptions    *memory.Pool
 	// windows holds what streams may buffer beyond initialWindowBytes, and largeWindows what fast uploads may buffer beyond that.
 	windows, largeWindows *memory.Pool
 	// uploadPrefixes holds the first bytes of the uploads that may be inline records.
@@ -59,8 +64,16 @@ func newClientMemory(address string, budget memory.Budget) *clientMemory {
 	m.ordinary = requestPools{newPool("requests", 1, 4, 10), newPool("large_requests", 2, 4, 10), newPool("calls", 2, 0, poolUnitCount)}
 	m.uploads = requestPools{newPool("uploads", 2, 2, 6), newPool("new_uploads", 1, 2, 3), m.ordinary.buffered}
 	m.control = requestPools{m.ordinary.small, m.ordinary.bulk, newPool("control_calls", 1, 0, poolUnitCount)}
-	m.forwarded = requestPools{newPool("forwarded_requests", 1, 4, 10), newPool("large_forwarded_requests", 1, 4, 10), m.ordinary.buffered}
-	m.routedAppends, m.newForwardedUploads = newPool("routed_appends", 1, 6, 8), newPool("new_forwarded_uploads", 1, 2, 3)
+	// A pool without a reserve still serves one caller at a time while the ledger is full.
+	newHopPools := func(kind string, reservedUnits int64) hopPools {
+		return hopPools{
+			requests: newPool(kind+"_requests", reservedUnits, 4, 10), largeRequests: newPool("large_"+kind+"_requests", reservedUnits, 4, 10),
+			uploads: newPool(kind+"_uploads", 0, 2, 6), newUploads: newPool("new_"+kind+"_uploads", reservedUnits, 2, 3),
+			uploadPrefixes: newPool(kind+"_upload_prefixes", reservedUnits, 12, 13),
+		}
+	}
+	m.forwarded, m.relayed = newHopPools("forwarded", 1), newHopPools("relayed", 0)
+	m.routedAppends, m.relayedAppends = newPool("routed_appends", 1, 6, 8), newPool("relayed_appends", 0, 6, 8)
 	m.connections, m.subscriptions = newPool("connections", 1, 0, 20), newPool("subscriptions", 1, 0, 15)
 	m.windows, m.uploadPrefixes = newPool("windows", 1, 4, 8), newPool("upload_prefixes", 1, 12, 13)
 	m.largeWindows = newPool("large_windows", 0, 2, 2)

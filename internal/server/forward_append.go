@@ -76,7 +76,7 @@ func newAppendRouter(stream *appendStream, call *grpcCall) *appendRouter {
 // submit takes a request whose records may borrow the received message. It fails only if the stream is cancelled.
 func (r *appendRouter) submit(request *api.AppendRequest, costBytes int64, sampleTime *time.Time) error {
 	added := &routedAppend{requestID: request.RequestId, pinnedID: request.GroupId, costBytes: costBytes, sampleTime: sampleTime}
-	if err := r.call.memory.routedAppends.Acquire(r.call.ctx, added.getRetainedBytes(), memory.ChoosePriority(costBytes)); err != nil {
+	if err := r.call.routedAppends.Acquire(r.call.ctx, added.getRetainedBytes(), memory.ChoosePriority(costBytes)); err != nil {
 		return r.call.memory.convertShortage(err)
 	}
 	added.request = request.CloneVT()
@@ -153,7 +153,7 @@ func (r *appendRouter) answerLocked(group *groupAppends, pending *routedAppend, 
 	if response.Error.GetOutcome() != api.Outcome_OUTCOME_REFUSED {
 		group.appliedSequence = max(group.appliedSequence, pending.sequence)
 	}
-	r.call.memory.routedAppends.Release(pending.getRetainedBytes())
+	r.call.routedAppends.Release(pending.getRetainedBytes())
 	response.RequestId = pending.requestID
 	r.stream.queueResponse(response, pending.costBytes)
 }

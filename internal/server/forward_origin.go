@@ -96,12 +96,15 @@ func (s *server) adoptOrigin(ctx context.Context, call *activeCall, values []str
 	})
 	call.update(func() {
 		call.origin = caller
-		// Entry nodes hold ordinary memory while they wait for this call, so two of them would otherwise wait for each other.
-		switch pools := call.memory; call.requests.small {
-		case pools.ordinary.small:
-			call.requests.small, call.requests.bulk = pools.forwarded.small, pools.forwarded.bulk
-		case pools.uploads.small:
-			call.requests.bulk = pools.newForwardedUploads
+		pools := call.memory.forwarded
+		if caller.mayRelay {
+			pools, call.routedAppends = call.memory.relayed, call.memory.relayedAppends
+		}
+		switch call.uploadPrefixes = pools.uploadPrefixes; call.requests.small {
+		case call.memory.ordinary.small:
+			call.requests.small, call.requests.bulk = pools.requests, pools.largeRequests
+		case call.memory.uploads.small:
+			call.requests.small, call.requests.bulk = pools.uploads, pools.newUploads
 		}
 	})
 	if err := s.tlsGuard.CheckRevocation(&caller.Identity); err != nil {

@@ -24,16 +24,23 @@ func (c *grpcCall) routeUpload(client *uploadStream, header *api.UploadHeader, r
 		},
 		forward: func(next hop, groupID uint64) error {
 			header.GroupId = groupID
+			// The leader must not hold its prefix while this node waits for one, because an HTTP append takes them in this order.
+			c.releaseRequest()
+			releasePrefix, err := c.reserveUploadPrefix(c.ctx, header)
+			if err != nil {
+				return err
+			}
+			defer releasePrefix()
 			u, err := c.startUpstream(next, trafficBulk, &api.UploadRequest{Step: &api.UploadRequest_Header{Header: header}})
 			if err != nil {
 				return err
 			}
 			defer u.close()
-			relay := &uploadRelay{client: client, leader: u, admitted: make(chan struct{}, 1)}
+			relay := &uploadRelay{client: client, leader: u, releasePrefix: releasePrefix, admitted: make(chan struct{}, 1)}
 			if header.GetSizeBytes() < api.SideloadThresholdBytes && c.router.instance.node.GetClusterVersion() >= pb.ClusterVersion3 {
 				relay.prefixBytes = api.SideloadThresholdBytes
 			}
-			return relay.run(header)
+			return relay.run()
 		},
 	})
 	return hideRouting(c.ctx, err)
@@ -41,8 +48,9 @@ func (c *grpcCall) routeUpload(client *uploadStream, header *api.UploadHeader, r
 
 // uploadRelay copies the messages of one upload between its client and the leader.
 type uploadRelay struct {
-	client *uploadStream
-	leader *upstream
+	client        *uploadStream
+	leader        *upstream
+	releasePrefix func()
 	// prefixBytes is what the leader still reads before it queues the upload. It then sends a second ready, which
 	// notifies admitted. Data that was relayed earlier would hold the memory that admitted uploads need.
 	prefixBytes int
@@ -51,7 +59,7 @@ type uploadRelay struct {
 	hasSentCommit atomic.Bool
 }
 
-func (r *uploadRelay) run(header *api.UploadHeader) error {
+func (r *uploadRelay) run() error {
 	response := &api.UploadResponse{}
 	if err := r.leader.receive(response); err != nil {
 		return r.convertError(err)
@@ -59,7 +67,7 @@ func (r *uploadRelay) run(header *api.UploadHeader) error {
 	clientErrors := make(chan error, 1)
 	if response.GetResult() == nil {
 		go func() {
-			if err := r.copyRequests(header); err != nil {
+			if err := r.copyRequests(); err != nil {
 				clientErrors <- err
 				r.leader.close()
 			}
@@ -97,17 +105,11 @@ func (r *uploadRelay) convertError(err error) error {
 }
 
 // copyRequests returns nil after the commit message, or once the leader has ended the stream.
-func (r *uploadRelay) copyRequests(header *api.UploadHeader) error {
+func (r *uploadRelay) copyRequests() (err error) {
 	call := r.leader.call
-	call.releaseRequest()
-	releasePrefix, err := call.reserveUploadPrefix(call.ctx, header)
-	if err != nil {
-		return err
-	}
-	defer releasePrefix()
 	for !r.hasSentCommit.Load() && err == nil {
 		if call.isAdmittedUpload = r.prefixBytes <= 0; call.isAdmittedUpload {
-			releasePrefix()
+			r.releasePrefix()
 		}
 		err = r.copyRequest()
 	}

@@ -216,6 +216,15 @@ func (c testCaller) createGroup(address, name string) (leader, follower string) 
 	return status["leader"].(string), follower
 }
 
+func (c testCaller) createGroupLedBy(address, name string) {
+	c.createGroup(address, name)
+	cluster := api.NewClusterClient(c.dial(address))
+	waitUntil(c.t, func(check *assert.CollectT) {
+		_, err := cluster.MoveLeader(c.t.Context(), &api.MoveLeaderRequest{Group: name, ToAddress: address})
+		require.NoError(check, err)
+	})
+}
+
 func (c testCaller) appendRecord(address, group string, data []byte) {
 	c.t.Helper()
 	c.send("POST", address, "/v1/groups/"+group+"/records", bytes.NewReader(data)).requireStatus(http.StatusOK)
