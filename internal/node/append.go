@@ -24,6 +24,7 @@ type appender struct {
 	files          *sidestore.Store
 	transfer       *transfer.Service
 	visitKeys      func(ctx context.Context, groupID, afterSequence, throughSequence uint64, visit func(*pb.KeyRecord) bool) error
+	checkProgress  func() error
 
 	appendQueue *scheduler.Queue
 	uploadCount atomic.Int64

@@ -49,6 +49,7 @@ func (n *Node) createRequestParts() {
 	n.appender = &appender{
 		lifecycle: n.lifecycle, maxRecordBytes: n.config.MaxRecordBytes, cluster: n.clusterRecord, registry: n.registry, workers: n.workers,
 		scheduler: n.scheduler, files: n.files, transfer: n.transfer, visitKeys: n.VisitKeys, appendQueue: newAppendQueue(n.scheduler, n.config.Memory),
+		checkProgress: n.CheckProgress,
 	}
 	n.recordReader = &recordReader{
 		lifecycle: n.lifecycle, cluster: n.clusterRecord, registry: n.registry, workers: n.workers, reader: n.reader, files: n.files,

@@ -17,8 +17,14 @@ import (
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
-// lagTimeout is how long a staged payload waits for its followers to fetch earlier payloads.
-const lagTimeout = 5 * time.Second
+const (
+	// lagTimeout is how long a staged payload waits for its followers to fetch earlier payloads.
+	lagTimeout = 5 * time.Second
+	// majorityTimeout bounds the check before a record's transfer, and the commit after it.
+	majorityTimeout = 8 * time.Second
+	// sideWriteTimeout is how long one write or sync of a staged file may take. A follower's sync has as long.
+	sideWriteTimeout = 30 * time.Second
+)
 
 // Upload appends one record of up to maxRecordBytes: stage, then propose. The record takes
 // a log index only in Commit, so other writes never wait behind its transfer.
@@ -102,6 +108,8 @@ func (u *Upload) submitCheck(ctx context.Context, digest []byte) (*replica.Appen
 	if u.header.SizeBytes == nil || *u.header.SizeBytes >= api.SideloadThresholdBytes {
 		check.Payload = &pb.Manifest{SizeBytes: u.header.GetSizeBytes()}
 	}
+	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
+	defer cancel()
 	return u.appender.submitAppend(ctx, check)
 }
 
@@ -150,6 +158,7 @@ func (u *Upload) NeedsData() bool { return u.reused == nil }
 func (u *Upload) Stage(ctx context.Context, source io.Reader, onReady func()) (*api.UploadStaged, error) {
 	ctx, cancel := u.appender.bindContext(ctx)
 	defer cancel()
+	ctx, source = u.appender.watchDisk(ctx, source)
 	if onReady == nil {
 		onReady = func() {}
 	}
@@ -258,6 +267,7 @@ func (u *Upload) stagePayload(ctx context.Context, source io.Reader, onReady fun
 }
 
 // Commit appends the staged record, unless its digest differs from a nonempty expectedDigest.
+// A proposal that is not answered within majorityTimeout has an unknown outcome.
 func (u *Upload) Commit(ctx context.Context, expectedDigest []byte) (*api.AppendResponse, error) {
 	result, err := u.commit(ctx, expectedDigest)
 	switch api.GetCode(err) {
@@ -301,6 +311,8 @@ func (u *Upload) commit(ctx context.Context, expectedDigest []byte) (*replica.Ap
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
+	defer cancel()
 	timer := startWriteTimer(u.appender.scheduler, request)
 	result, err := u.appender.submitAppend(ctx, proposal)
 	if permit.Release(); err == nil {
@@ -311,6 +323,8 @@ func (u *Upload) commit(ctx context.Context, expectedDigest []byte) (*replica.Ap
 
 // proposePayload needs no delay between attempts, because the leader delays ErrReplicasLagging by up to a tick.
 func (u *Upload) proposePayload(ctx context.Context) (*replica.Append, error) {
+	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
+	defer cancel()
 	for deadline := time.Now().Add(lagTimeout); ; {
 		proposal := u.makeAppend(u.digest)
 		proposal.Payload, proposal.StagedStores, proposal.IgnoreLag = u.staged.Manifest(), u.staged.ListSyncedStores(), time.Now().After(deadline)

@@ -40,15 +40,21 @@ func (h *writeHealth) observe(operation func() error) error {
 // CanStorePayloads is false while an operation on a staged file has run for
 // longer than stallThreshold, or the last call of ProbeWrites failed.
 func (s *Store) CanStorePayloads(stallThreshold time.Duration) bool {
+	h, isStalled := &s.writeHealth, s.GetStallDuration() > stallThreshold
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return !isStalled && !h.isFailing
+}
+
+// GetStallDuration returns how long the oldest running operation on a staged file has taken so far.
+func (s *Store) GetStallDuration() (duration time.Duration) {
 	h := &s.writeHealth
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for startTime := range h.running {
-		if time.Since(*startTime) > stallThreshold {
-			return false
-		}
+		duration = max(duration, time.Since(*startTime))
 	}
-	return !h.isFailing
+	return duration
 }
 
 // ProbeWrites stages and discards one block if an operation has failed since the
