@@ -41,6 +41,8 @@ type PoolConfig struct {
 	// Name is the pool's label in metrics and errors.
 	Name                                  string
 	ReservedBytes, MaxBulkBytes, MaxBytes int64
+	// HeadroomBytes is the part of the Ledger's unreserved bytes that the pool leaves free, because its holders can be idle for ever.
+	HeadroomBytes int64
 }
 
 // Pool counts the bytes of one kind of buffer.
@@ -137,7 +139,7 @@ func (p *Pool) addLocked(deltaBytes int64) {
 
 // hasRoomLocked accepts any size while the pool is almost unused, so that no size waits forever.
 func (p *Pool) hasRoomLocked(sizeBytes int64, priority Priority) bool {
-	limitBytes, lendableBytes, loanBytes := p.MaxBytes, p.ledger.unreservedBytes, p.getLoanLocked(sizeBytes)
+	limitBytes, lendableBytes, loanBytes := p.MaxBytes, p.ledger.unreservedBytes-p.HeadroomBytes, p.getLoanLocked(sizeBytes)
 	if priority == PriorityBulk {
 		limitBytes, lendableBytes = p.MaxBulkBytes, lendableBytes/4*3
 	}
@@ -165,13 +167,18 @@ func (p *Pool) TryAcquire(sizeBytes int64, priority Priority) bool {
 }
 
 // AcquireNow takes sizeBytes for a caller that cannot wait, or records a Shortage and returns a ShortageError.
-func (p *Pool) AcquireNow(sizeBytes int64) error {
+func (p *Pool) AcquireNow(sizeBytes int64) error { return p.acquireIfRoom(sizeBytes, sizeBytes) }
+
+// CheckRoom fails like AcquireNow, but takes nothing.
+func (p *Pool) CheckRoom(sizeBytes int64) error { return p.acquireIfRoom(0, sizeBytes) }
+
+func (p *Pool) acquireIfRoom(sizeBytes, roomBytes int64) error {
 	p.ledger.mutex.Lock()
 	defer p.ledger.mutex.Unlock()
-	if !p.hasRoomLocked(sizeBytes, PrioritySmall) {
-		p.refusedBytes = max(p.refusedBytes, sizeBytes)
+	if !p.hasRoomLocked(roomBytes, PrioritySmall) {
+		p.refusedBytes = max(p.refusedBytes, roomBytes)
 		wakeup.Notify(p.ledger.shortageSignal)
-		return ShortageError{p.Name, sizeBytes}
+		return ShortageError{p.Name, roomBytes}
 	}
 	p.addLocked(sizeBytes)
 	return nil

@@ -84,6 +84,18 @@ func (c *activeCall) begin() error {
 	return nil
 }
 
+// moveOwnCharge charges a call that has begun to pool instead of ownPool.
+func (c *activeCall) moveOwnCharge(pool *memory.Pool) error {
+	if err := pool.AcquireNow(c.ownBytes); err != nil {
+		return c.memory.convertShortage(err)
+	}
+	c.update(func() {
+		c.ownPool.Release(c.ownBytes)
+		c.ownPool = pool
+	})
+	return nil
+}
+
 // update applies change under the mutex, and ends the call once nothing of it remains.
 func (c *activeCall) update(change func()) {
 	c.mutex.Lock()

@@ -55,6 +55,11 @@ func (l *logService) AppendStream(stream api.Log_AppendStreamServer) error {
 		return err
 	}
 	defer l.limits.appendStreams.release()
+	// Idle streams must leave room for the messages of the others.
+	pools := getActiveCall(stream.Context()).memory
+	if err := pools.ordinary.buffered.CheckRoom(pools.connections.HeadroomBytes); err != nil {
+		return pools.convertShortage(err)
+	}
 	s := &appendStream{
 		service: l, stream: stream, caller: getSession(stream.Context()),
 		budget: semaphore.NewWeighted(maxStreamAppendBytes), ready: make(chan struct{}, 1),

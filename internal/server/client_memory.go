@@ -38,7 +38,8 @@ type clientMemory struct {
 	// routedAppends holds the appends of streams that this node may have to forward, until they are answered.
 	// relayedAppends replaces it for the streams with origin.mayRelay.
 	routedAppends, relayedAppends *memory.Pool
-	connections, subscriptions    *memory.Pool
+	// subscriptions holds all that Subscribe calls and HTTP tails occupy while they are idle, apart from their connections.
+	connections, subscriptions *memory.Pool
 	// windows holds what streams may buffer beyond initialWindowBytes, and largeWindows what fast uploads may buffer beyond that.
 	windows, largeWindows *memory.Pool
 	// uploadPrefixes holds the first bytes of the uploads that may be inline records.
@@ -75,6 +76,8 @@ func newClientMemory(address string, budget memory.Budget) *clientMemory {
 	m.forwarded, m.relayed = newHopPools("forwarded", 1), newHopPools("relayed", 0)
 	m.routedAppends, m.relayedAppends = newPool("routed_appends", 1, 6, 8), newPool("relayed_appends", 0, 6, 8)
 	m.connections, m.subscriptions = newPool("connections", 1, 0, 20), newPool("subscriptions", 1, 0, 15)
+	// Tails leave room for new connections, and both for the calls of other clients.
+	m.connections.HeadroomBytes, m.subscriptions.HeadroomBytes = unitBytes/4, unitBytes
 	m.windows, m.uploadPrefixes = newPool("windows", 1, 4, 8), newPool("upload_prefixes", 1, 12, 13)
 	m.largeWindows = newPool("large_windows", 0, 2, 2)
 	m.reports, m.responses = newPool("reports", 1, 2, 4), newPool("responses", 4, poolUnitCount, poolUnitCount)

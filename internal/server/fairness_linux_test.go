@@ -1,10 +1,16 @@
 package server
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -87,4 +93,59 @@ func TestIdleSubscriptionsLeaveRoomForOtherCalls(t *testing.T) {
 	require.NoError(t, err)
 	cancel()
 	c.requireBudgetHeld()
+}
+
+func TestIdleHTTPTailsLeaveRoomForAppends(t *testing.T) {
+	t.Parallel()
+	for name, isForwarded := range map[string]bool{"Local": false, "Forwarded": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startBudgetCluster(t, "")
+			index := slices.IndexFunc(c.Addresses(), func(address string) bool { return (address != c.leader) == isForwarded })
+			c.createGroupLedBy(c.Addresses()[index], "tailed")
+			ctx, cancel := context.WithCancel(t.Context())
+			// The refused clients keep their sockets open.
+			for refusalCount := 0; refusalCount < 100; {
+				socket := c.dialSocket(ctx)
+				_, _ = fmt.Fprint(socket, "GET /v1/groups/tailed/records?follow HTTP/1.1\r\nHost: localhost\r\n\r\n")
+				statusLine, err := bufio.NewReader(socket).ReadString('\n')
+				require.NoError(t, err)
+				if !strings.Contains(statusLine, "200") {
+					require.Contains(t, statusLine, "429")
+					refusalCount++
+				}
+			}
+			appends, err := api.NewLogClient(c.dial(c.leader)).AppendStream(ctx)
+			require.NoError(t, err)
+			require.Nil(t, appendPipelined(t, appends, 0, 1)[0].Error)
+			for _, sizeBytes := range []int{1, 1 << 20} {
+				c.appendRecord(c.leader, "g", generateBytes(1, sizeBytes))
+			}
+			cancel()
+			c.requireBudgetHeld()
+		})
+	}
+}
+
+func TestIdleAppendStreamsLeaveRoomForAppends(t *testing.T) {
+	t.Parallel()
+	c := startBudgetCluster(t, "")
+	log := api.NewLogClient(c.dial(c.leader))
+	appends, err := log.AppendStream(t.Context())
+	require.NoError(t, err)
+	require.Nil(t, appendPipelined(t, appends, 0, 1)[0].Error)
+	var refusalCount atomic.Int64
+	for range maxStreams - 1 {
+		stream, err := log.AppendStream(t.Context())
+		require.NoError(t, err)
+		go func() {
+			_, _ = stream.Recv()
+			refusalCount.Add(1)
+		}()
+	}
+	waitUntil(t, func(check *assert.CollectT) { require.Positive(check, refusalCount.Load()) })
+	waitUntil(t, func(check *assert.CollectT) {
+		require.EqualValues(check, (maxStreams-refusalCount.Load())*streamCallBytes, c.sumMetric(`sidelog_memory_used_bytes{pool="calls"`))
+	})
+	require.Nil(t, appendPipelined(t, appends, 1, 2)[1].Error)
 }

@@ -57,7 +57,7 @@ type upstream struct {
 
 // openUpstream starts the client's method on another node. Its errors are refusals.
 func (c *grpcCall) openUpstream(next hop, class trafficClass) (*upstream, error) {
-	pool, sizeBytes := c.memory.ordinary.buffered, int64(upstreamCallBytes)
+	pool, sizeBytes := c.ownPool, int64(upstreamCallBytes)
 	if !c.isUnary || class == trafficPages {
 		sizeBytes += int64(class.getWindowBytes())
 	}

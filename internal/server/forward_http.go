@@ -84,10 +84,10 @@ func (c *call) proxy(routed *routedCall, next hop, operation routedOperation) er
 		return next.link.newConnectionError(false, errNoAnswer)
 	}
 	active := getActiveCall(c.request.Context())
-	if err := active.requests.buffered.AcquireNow(proxyBytes); err != nil {
+	if err := active.ownPool.AcquireNow(proxyBytes); err != nil {
 		return active.memory.convertShortage(err)
 	}
-	defer active.requests.buffered.Release(proxyBytes)
+	defer active.ownPool.Release(proxyBytes)
 	ctx, endCall := next.link.beginCall(c.request.Context())
 	defer endCall()
 	if operation.isTail {

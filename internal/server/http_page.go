@@ -44,7 +44,10 @@ func handleReadPage(c *call) error {
 	if err := c.authorize(api.Log_Read_FullMethodName, r.read); err != nil {
 		return err
 	}
-	return c.route(routedOperation{attempt: r.attempt, isTail: r.follows})
+	if r.follows {
+		return r.routeTail()
+	}
+	return c.route(routedOperation{attempt: r.attempt})
 }
 
 // parseTime returns nil if the parameter is absent.

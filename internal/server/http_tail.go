@@ -16,6 +16,20 @@ const heartbeatLine = `{"records":[]}` + "\n"
 // errGroupSealed ends a tail after the last record.
 var errGroupSealed = errors.New("the group is sealed")
 
+// routeTail keeps the tail out of the pool calls, which appends need.
+func (r *httpPageRead) routeTail() error {
+	active := getActiveCall(r.request.Context())
+	err := active.moveOwnCharge(active.memory.subscriptions)
+	if err == nil {
+		err = r.route(routedOperation{attempt: r.attempt, isTail: true})
+	}
+	if api.GetCode(err) == api.Code_CODE_OVERLOADED {
+		// The connections of refused tails would otherwise take the headroom of other clients.
+		r.writer.Header().Set("Connection", "close")
+	}
+	return err
+}
+
 // followGroup writes firstPage, and then the messages of a subscription as lines of JSON.
 // It returns an error only before the status line. A later one becomes the last line.
 func (r *httpPageRead) followGroup(firstPage *api.ReadResponse) error {
@@ -26,10 +40,10 @@ func (r *httpPageRead) followGroup(firstPage *api.ReadResponse) error {
 	ctx, cancel := context.WithCancel(r.request.Context())
 	defer cancel()
 	active, fromOffset := getActiveCall(ctx), r.read.FromOffset
-	if err := active.memory.subscriptions.AcquireNow(streamCallBytes); err != nil {
+	if err := active.memory.subscriptions.AcquireNow(streamCallBytes - callBytes); err != nil {
 		return active.memory.convertShortage(err)
 	}
-	defer active.memory.subscriptions.Release(streamCallBytes)
+	defer active.memory.subscriptions.Release(streamCallBytes - callBytes)
 	stream := r.log.newSubscribeStream(ctx, r.writeEvents)
 	defer stream.removeAll()
 	if len(firstPage.Records) > 0 {
