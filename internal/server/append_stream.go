@@ -173,12 +173,12 @@ func (s *appendStream) submitRequest(request *api.AppendRequest, costBytes int64
 // startLocally waits for the node's admission. It calls done exactly once, unless it fails.
 func (s *appendStream) startLocally(request *api.AppendRequest, costBytes int64, sampleTime *time.Time, done func(*api.AppendResponse)) error {
 	ctx := s.stream.Context()
-	permit, err := s.service.admitAppend(ctx, request, costBytes)
+	admission, err := s.service.admitAppend(ctx, request, costBytes)
 	if err != nil {
 		return err
 	}
 	s.service.startAppend(ctx, request, func(response *api.AppendResponse) {
-		s.service.releaseAppend(permit, costBytes)
+		s.service.releaseAppend(admission)
 		if sampleTime != nil && response.Error == nil {
 			s.service.metrics.appendLatency.observeSince(*sampleTime)
 		}

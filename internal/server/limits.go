@@ -32,7 +32,10 @@ type limits struct {
 	connections, overflowConnections, peerConnections, uploads, streams, appendStreams, subscriptions *slotLimit
 	// appendBytes limits the appends that are accepted and not yet answered (I8). It applies backpressure; the other limits refuse.
 	appendBytes *semaphore.Weighted
-	budget      memory.Budget
+	// sideloadedBytes limits the part of appendBytes that sideloaded records hold during their transfers to maxSideloadedBytes.
+	sideloadedBytes    *semaphore.Weighted
+	maxSideloadedBytes int64
+	budget             memory.Budget
 }
 
 func newLimits(config Config, budget memory.Budget, descriptors memory.DescriptorBudget, pools *clientMemory) *limits {
@@ -41,6 +44,9 @@ func newLimits(config Config, budget memory.Budget, descriptors memory.Descripto
 	}
 	// The metrics show these capacities, so they include what the pools allow.
 	connectionCount := min(config.MaxConnections, descriptors.ClientCount, int(pools.connections.MaxBytes/plaintextGRPCConnectionBytes))
+	// The largest inline batch must fit beside the transfers, because small appends queue behind it.
+	appendBytes := budget.GetShareBytes(memory.Appends)
+	maxSideloadedBytes := min(appendBytes/2, appendBytes-maxAppendCostBytes)
 	return &limits{
 		budget:              budget,
 		connections:         newLimit("connections", connectionCount),
@@ -50,7 +56,9 @@ func newLimits(config Config, budget memory.Budget, descriptors memory.Descripto
 		streams:             newLimit("streams", maxStreams),
 		appendStreams:       newLimit("append streams", maxStreams),
 		subscriptions:       newLimit("subscriptions", min(config.MaxSubscriptions, int(pools.subscriptions.MaxBytes/subscriptionBytes))),
-		appendBytes:         semaphore.NewWeighted(budget.GetShareBytes(memory.Appends)),
+		appendBytes:         semaphore.NewWeighted(appendBytes),
+		sideloadedBytes:     semaphore.NewWeighted(maxSideloadedBytes),
+		maxSideloadedBytes:  maxSideloadedBytes,
 	}
 }
 

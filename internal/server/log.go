@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/node"
@@ -19,6 +21,8 @@ const (
 	recordOverheadBytes  = 128
 	// maxImportFileBytes is about the most that a valid job ID and api.ImportFile hold.
 	maxImportFileBytes = api.MaxJobIDBytes + (2+api.MaxImportAliases)*api.MaxImportNameBytes
+	// maxAppendCostBytes is the largest result of measureAppend.
+	maxAppendCostBytes = requestOverheadBytes + api.MaxKeyBytes + maxImportFileBytes + api.MaxBatchRecords*recordOverheadBytes + api.MaxBatchBytes
 )
 
 // logService implements api.LogServer. The HTTP handlers call its unary methods
@@ -39,13 +43,13 @@ func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (_ 
 	if err != nil {
 		return nil, err
 	}
-	permit, err := l.admitAppend(ctx, request, costBytes)
+	admission, err := l.admitAppend(ctx, request, costBytes)
 	if err != nil {
 		return nil, err
 	}
 	responses := make(chan *api.AppendResponse, 1)
 	l.startAppend(ctx, request, func(response *api.AppendResponse) {
-		l.releaseAppend(permit, costBytes)
+		l.releaseAppend(admission)
 		responses <- response
 	})
 	select {
@@ -60,25 +64,47 @@ func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (_ 
 	}
 }
 
-// admitAppend acquires costBytes of limits.appendBytes. A bulk append first waits for its
-// scheduler permit, so that it holds none of those bytes, which small appends need too, while it waits.
-func (l *logService) admitAppend(ctx context.Context, request *api.AppendRequest, costBytes int64) (permit node.AppendPermit, err error) {
-	if !isSideloaded(request) {
-		if permit, err = l.node.AdmitAppend(ctx, request); err != nil {
-			return permit, err
-		}
+// appendAdmission is what an append holds until it is answered.
+type appendAdmission struct {
+	permit node.AppendPermit
+	// These are its parts of limits.appendBytes and limits.sideloadedBytes.
+	costBytes, sideloadedBytes int64
+}
+
+// admitAppend acquires costBytes of limits.appendBytes. A bulk append first waits for its scheduler permit, and a sideloaded
+// one for limits.sideloadedBytes, so that it holds none of those bytes, which small appends need too, while it waits.
+func (l *logService) admitAppend(ctx context.Context, request *api.AppendRequest, costBytes int64) (admission appendAdmission, err error) {
+	if isSideloaded(request) {
+		admission.sideloadedBytes = min(costBytes, l.limits.maxSideloadedBytes)
+		err = l.acquireAppendBytes(ctx, l.limits.sideloadedBytes, admission.sideloadedBytes)
+	} else {
+		admission.permit, err = l.node.AdmitAppend(ctx, request)
 	}
-	if err := l.limits.appendBytes.Acquire(ctx, costBytes); err != nil {
-		permit.Release()
-		return permit, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has too many bytes of appends in flight: %v", l.address, err)
+	if err != nil {
+		return appendAdmission{}, err
 	}
-	return permit, nil
+	if err := l.acquireAppendBytes(ctx, l.limits.appendBytes, costBytes); err != nil {
+		l.releaseAppend(admission)
+		return appendAdmission{}, err
+	}
+	admission.costBytes = costBytes
+	return admission, nil
+}
+
+func (l *logService) acquireAppendBytes(ctx context.Context, limit *semaphore.Weighted, sizeBytes int64) error {
+	if err := limit.Acquire(ctx, sizeBytes); err != nil {
+		return api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has too many bytes of appends in flight: %v", l.address, err)
+	}
+	return nil
 }
 
 // releaseAppend releases what admitAppend acquired.
-func (l *logService) releaseAppend(permit node.AppendPermit, costBytes int64) {
-	l.limits.appendBytes.Release(costBytes)
-	permit.Release()
+func (l *logService) releaseAppend(admission appendAdmission) {
+	l.limits.appendBytes.Release(admission.costBytes)
+	if admission.sideloadedBytes > 0 {
+		l.limits.sideloadedBytes.Release(admission.sideloadedBytes)
+	}
+	admission.permit.Release()
 }
 
 // measureAppend checks the batch limits and returns the memory that request

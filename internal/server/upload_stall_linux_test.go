@@ -77,3 +77,27 @@ func TestTransferOfAnHTTPAppendMayOutlastTheRequestTimeout(t *testing.T) {
 	time.AfterFunc(requestTimeout+2*time.Second, func() { close(pause) })
 	c.send("POST", c.leader, "/v1/groups/g/records", io.MultiReader(bytes.NewReader(half), pausedReader(pause), bytes.NewReader(half))).requireStatus(http.StatusOK)
 }
+
+func TestSmallAppendsDoNotWaitBehindSideloadedAppends(t *testing.T) {
+	t.Parallel()
+	c := &budgetCluster{testCaller: testCaller{t: t}}
+	c.Cluster = devtest.StartCluster(t, devcluster.Config{FaultLayer: true, ExtraArgs: []string{"--memory", "512MiB"}})
+	c.leader = c.Nodes[0].Address
+	c.createGroupLedBy(c.leader, "g")
+	// The followers' main stores still commit, and each transfer waits 30 s for their syncs.
+	for _, node := range c.Nodes[1:] {
+		stallSyncs(t, node, "side/*")
+	}
+	const streamCount = 20
+	message := &api.AppendRequests{Requests: []*api.AppendRequest{newRecordAppend(generateBytes(1, 1<<20))}}
+	for range streamCount {
+		stream, err := c.dialLog(c.Nodes[0]).AppendStream(withDirectRouting(t.Context()))
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(message))
+	}
+	for range 10 {
+		c.appendRecord(c.leader, "g", []byte("small"))
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.Positive(t, c.sumMetric(`sidelog_memory_used_bytes{pool="large_requests"`), "some sideloaded appends must still wait for admission")
+}
