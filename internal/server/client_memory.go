@@ -24,7 +24,7 @@ type requestPools struct {
 // hopPools replaces the pools that a call waits for, if another node has forwarded it. That node
 // holds its own memory until the call is served, so two nodes would otherwise wait for each other.
 type hopPools struct {
-	requests, largeRequests, uploads, newUploads, uploadPrefixes *memory.Pool
+	requests, largeRequests, uploads, newUploads, uploadPrefixes, responses *memory.Pool
 }
 
 // clientMemory accounts for everything that gRPC and HTTP clients occupy (I8).
@@ -71,6 +71,7 @@ func newClientMemory(address string, budget memory.Budget) *clientMemory {
 			requests: newPool(kind+"_requests", reservedUnits, 4, 10), largeRequests: newPool("large_"+kind+"_requests", reservedUnits, 4, 10),
 			uploads: newPool(kind+"_uploads", 0, 2, 6), newUploads: newPool("new_"+kind+"_uploads", reservedUnits, 2, 3),
 			uploadPrefixes: newPool(kind+"_upload_prefixes", reservedUnits, 12, 13),
+			responses:      newPool(kind+"_responses", reservedUnits, poolUnitCount, poolUnitCount),
 		}
 	}
 	m.forwarded, m.relayed = newHopPools("forwarded", 1), newHopPools("relayed", 0)
@@ -80,7 +81,7 @@ func newClientMemory(address string, budget memory.Budget) *clientMemory {
 	m.connections.HeadroomBytes, m.subscriptions.HeadroomBytes = unitBytes/4, unitBytes
 	m.windows, m.uploadPrefixes = newPool("windows", 1, 4, 8), newPool("upload_prefixes", 1, 12, 13)
 	m.largeWindows = newPool("large_windows", 0, 2, 2)
-	m.reports, m.responses = newPool("reports", 1, 2, 4), newPool("responses", 4, poolUnitCount, poolUnitCount)
+	m.reports, m.responses = newPool("reports", 1, 2, 4), newPool("responses", 3, poolUnitCount, poolUnitCount)
 	return m
 }
 

@@ -90,7 +90,7 @@ func TestEachHopWaitsForItsOwnPools(t *testing.T) {
 			call.requests = requests
 			_, err := s.adoptOrigin(ctx, call, values)
 			require.NoError(t, err)
-			names := []string{call.requests.small.Name, call.requests.bulk.Name, call.uploadPrefixes.Name}
+			names := []string{call.requests.small.Name, call.requests.bulk.Name, call.uploadPrefixes.Name, call.responses.Name}
 			if hopCount < 2 {
 				names = append(names, call.routedAppends.Name)
 			}

@@ -100,6 +100,7 @@ func (s *server) adoptOrigin(ctx context.Context, call *activeCall, values []str
 		if caller.mayRelay {
 			pools, call.routedAppends = call.memory.relayed, call.memory.relayedAppends
 		}
+		call.responses, call.response = pools.responses, pools.responses.NewCharge()
 		switch call.uploadPrefixes = pools.uploadPrefixes; call.requests.small {
 		case call.memory.ordinary.small:
 			call.requests.small, call.requests.bulk = pools.requests, pools.largeRequests

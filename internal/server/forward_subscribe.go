@@ -269,7 +269,7 @@ func (r *subscriptionRouter) relayMessage(u *subscribeUpstream, stream *upstream
 		return err
 	}
 	s, pools, sizeBytes := r.stream, r.call.memory, int64(encoded.Len())
-	charge := pools.responses.NewCharge()
+	charge := r.call.responses.NewCharge()
 	defer charge.Release()
 	if costBytes := relayedEventFactor*sizeBytes + eventBytes; charge.Use(costBytes) != nil {
 		// Without memory for the wait, the message is dropped and read again from the log.

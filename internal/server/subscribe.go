@@ -218,7 +218,7 @@ func (s *subscribeStream) addAll(requests []*api.ReadRequest) error {
 	if len(refusals) == 0 {
 		return nil
 	}
-	charge := s.call.memory.responses.NewCharge()
+	charge := s.call.responses.NewCharge()
 	defer charge.Release()
 	if err := charge.Build(s.ctx, func() error { return charge.Use(getResponseCost(sizeBytes)) }); err != nil {
 		return s.call.memory.convertShortage(err)
@@ -317,7 +317,7 @@ func (s *subscribeStream) dequeue() (*subscription, error) {
 }
 
 func (s *subscribeStream) runReader(ctx context.Context) error {
-	charge := s.call.memory.responses.NewCharge()
+	charge := s.call.responses.NewCharge()
 	defer charge.Release()
 	for ctx.Err() == nil {
 		turns, err := s.readTurns(ctx, &charge)
