@@ -219,6 +219,7 @@ gRPC and HTTP use the same pools, which `sidelog_memory_used_bytes{pool}` shows.
 | `requests`, `uploads`, `peer_requests` | Messages, from before they are read | Backpressure |
 | `large_requests`, `new_uploads` | The same for messages above 64 KiB, and for uploads that are not admitted yet | Backpressure |
 | `upload_prefixes` | The start of an upload that is small or of unknown size | The upload waits before `ready`. |
+| Pools named `forwarded` or `relayed` | Messages, prefixes and responses of the calls that other nodes forward | As for a client's own call |
 | `windows` | 448 KiB per stream that has sent 128 KiB within 0.5 s | The stream keeps a flow-control window of 64 KiB instead of 512 KiB. |
 | `large_windows` | 1.5 MiB more per upload that has sent 1 MiB within 0.5 s | The upload keeps 512 KiB instead of 2 MiB. |
 | `responses` | Responses until they have left the process, and 1.1 to 5 MiB per download | Pages get shorter, downloads run in time slices, and reads wait up to 2 minutes. |
