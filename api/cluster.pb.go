@@ -2346,8 +2346,12 @@ type RecoverGroupResponse struct {
 	// Spans the kept entries that a leader may have overwritten, because no intact term list covers
 	// them. It is empty if they hold only commands, and absent if there are none.
 	UnverifiedOffsets *OffsetRange `protobuf:"bytes,10,opt,name=unverified_offsets,json=unverifiedOffsets,proto3" json:"unverified_offsets,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The key records of truncated records that have no intact copy, and are not known to have expired. An imported file has several.
+	MissingKeyCount uint64 `protobuf:"varint,11,opt,name=missing_key_count,json=missingKeyCount,proto3" json:"missing_key_count,omitempty"`
+	// At least this many of them had not expired.
+	LostKeyCount  uint64 `protobuf:"varint,12,opt,name=lost_key_count,json=lostKeyCount,proto3" json:"lost_key_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverGroupResponse) Reset() {
@@ -2448,6 +2452,20 @@ func (x *RecoverGroupResponse) GetUnverifiedOffsets() *OffsetRange {
 		return x.UnverifiedOffsets
 	}
 	return nil
+}
+
+func (x *RecoverGroupResponse) GetMissingKeyCount() uint64 {
+	if x != nil {
+		return x.MissingKeyCount
+	}
+	return 0
+}
+
+func (x *RecoverGroupResponse) GetLostKeyCount() uint64 {
+	if x != nil {
+		return x.LostKeyCount
+	}
+	return 0
 }
 
 // OffsetRange is the offsets [first_offset, next_offset).
@@ -2969,7 +2987,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\tfill_lost\x18\x05 \x01(\bR\bfillLost\x12+\n" +
 	"\x11accept_unverified\x18\x06 \x01(\bR\x10acceptUnverified\x12:\n" +
 	"\x1aaccept_data_loss_if_fenced\x18\a \x01(\bR\x16acceptDataLossIfFencedB\x10\n" +
-	"\x0e_before_offset\"\xa4\x03\n" +
+	"\x0e_before_offset\"\xf6\x03\n" +
 	"\x14RecoverGroupResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12&\n" +
 	"\x0fformer_group_id\x18\x02 \x01(\x04R\rformerGroupId\x12\x19\n" +
@@ -2982,7 +3000,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\flost_offsets\x18\b \x03(\v2\x17.sidelog.v1.OffsetRangeR\vlostOffsets\x12(\n" +
 	"\x10lost_entry_count\x18\t \x01(\x04R\x0elostEntryCount\x12F\n" +
 	"\x12unverified_offsets\x18\n" +
-	" \x01(\v2\x17.sidelog.v1.OffsetRangeR\x11unverifiedOffsets\"Q\n" +
+	" \x01(\v2\x17.sidelog.v1.OffsetRangeR\x11unverifiedOffsets\x12*\n" +
+	"\x11missing_key_count\x18\v \x01(\x04R\x0fmissingKeyCount\x12$\n" +
+	"\x0elost_key_count\x18\f \x01(\x04R\flostKeyCount\"Q\n" +
 	"\vOffsetRange\x12!\n" +
 	"\ffirst_offset\x18\x01 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +

@@ -690,6 +690,8 @@ func (m *RecoverGroupResponse) CloneVT() *RecoverGroupResponse {
 	r.CommittedOffset = m.CommittedOffset
 	r.LostEntryCount = m.LostEntryCount
 	r.UnverifiedOffsets = m.UnverifiedOffsets.CloneVT()
+	r.MissingKeyCount = m.MissingKeyCount
+	r.LostKeyCount = m.LostKeyCount
 	if rhs := m.LostOffsets; rhs != nil {
 		tmpContainer := make([]*OffsetRange, len(rhs))
 		for k, v := range rhs {
@@ -1861,6 +1863,12 @@ func (this *RecoverGroupResponse) EqualVT(that *RecoverGroupResponse) bool {
 		return false
 	}
 	if !this.UnverifiedOffsets.EqualVT(that.UnverifiedOffsets) {
+		return false
+	}
+	if this.MissingKeyCount != that.MissingKeyCount {
+		return false
+	}
+	if this.LostKeyCount != that.LostKeyCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4055,6 +4063,16 @@ func (m *RecoverGroupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostKeyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostKeyCount))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.MissingKeyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissingKeyCount))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.UnverifiedOffsets != nil {
 		size, err := m.UnverifiedOffsets.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5234,6 +5252,12 @@ func (m *RecoverGroupResponse) SizeVT() (n int) {
 	if m.UnverifiedOffsets != nil {
 		l = m.UnverifiedOffsets.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MissingKeyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissingKeyCount))
+	}
+	if m.LostKeyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostKeyCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10491,6 +10515,44 @@ func (m *RecoverGroupResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingKeyCount", wireType)
+			}
+			m.MissingKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingKeyCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostKeyCount", wireType)
+			}
+			m.LostKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostKeyCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16401,6 +16463,44 @@ func (m *RecoverGroupResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingKeyCount", wireType)
+			}
+			m.MissingKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissingKeyCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostKeyCount", wireType)
+			}
+			m.LostKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostKeyCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -163,7 +163,12 @@ func describeRecovery(result *api.RecoverGroupResponse) string {
 		}
 	}
 	if result.LostEntryCount > 0 {
-		text += fmt.Sprintf("; %d lost entries may have changed its cursors, epoch, seal or retention", result.LostEntryCount)
+		text += fmt.Sprintf("; %d lost entries may have changed its cursors, epoch, seal or retention, or added keys", result.LostEntryCount)
+	}
+	if result.LostKeyCount > 0 {
+		text += fmt.Sprintf("; at least %d keys of truncated records are lost, so a rerun of their append or import adds them again", result.LostKeyCount)
+	} else if result.MissingKeyCount > 0 {
+		text += fmt.Sprintf("; up to %d keys of truncated records have expired or are lost, so a rerun of their append or import adds them again", result.MissingKeyCount)
 	}
 	return text
 }

@@ -3,17 +3,15 @@ package node
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
-// A key is kept for keyLifetime, unless its group has maxKeyCount newer ones.
 const (
-	keyLifetime = 7 * 24 * time.Hour
-	maxKeyCount = 250_000
+	keyLifetime = replica.KeyLifetime
+	maxKeyCount = replica.MaxKeyCount
 )
 
 // keyPruner deletes idempotency keys. Replicas need not prune alike: each keeps at least the keys that the API promises.

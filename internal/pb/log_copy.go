@@ -28,6 +28,7 @@ func (c *LogCopy) Merge(other *LogCopy) {
 		c.LastIndex, c.LastTerm = other.LastIndex, other.LastTerm
 	}
 	c.FirstOffset, c.CommitIndex = max(c.FirstOffset, other.FirstOffset), max(c.CommitIndex, other.CommitIndex, other.State.GetIndex())
+	c.CompleteKeyCount = max(c.CompleteKeyCount, other.CompleteKeyCount)
 	if c.TermOrigins == nil {
 		c.TermOrigins = map[uint64]*TermOrigin{}
 	}

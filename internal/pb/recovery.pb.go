@@ -33,11 +33,13 @@ type LogCopy struct {
 	// By term.
 	TermOrigins map[uint64]*TermOrigin `protobuf:"bytes,5,rep,name=term_origins,json=termOrigins,proto3" json:"term_origins,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The entry with the highest term, and then index.
-	LastIndex     uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm      uint64 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	CommitIndex   uint64 `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastIndex   uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm    uint64 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	CommitIndex uint64 `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// A replica has every unpruned key record through this sequence. A lost store may lack any.
+	CompleteKeyCount uint64 `protobuf:"varint,9,opt,name=complete_key_count,json=completeKeyCount,proto3" json:"complete_key_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LogCopy) Reset() {
@@ -122,6 +124,13 @@ func (x *LogCopy) GetLastTerm() uint64 {
 func (x *LogCopy) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *LogCopy) GetCompleteKeyCount() uint64 {
+	if x != nil {
+		return x.CompleteKeyCount
 	}
 	return 0
 }
@@ -565,7 +574,7 @@ var File_internal_pb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_pb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/pb/recovery.proto\x12\x10sidelog.internal\x1a\x19internal/pb/storage.proto\"\xd0\x03\n" +
+	"\x1ainternal/pb/recovery.proto\x12\x10sidelog.internal\x1a\x19internal/pb/storage.proto\"\xfe\x03\n" +
 	"\aLogCopy\x12.\n" +
 	"\x04base\x18\x01 \x01(\v2\x1a.sidelog.internal.PositionR\x04base\x12!\n" +
 	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\x122\n" +
@@ -575,7 +584,8 @@ const file_internal_pb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12!\n" +
-	"\fcommit_index\x18\b \x01(\x04R\vcommitIndex\x1a\\\n" +
+	"\fcommit_index\x18\b \x01(\x04R\vcommitIndex\x12,\n" +
+	"\x12complete_key_count\x18\t \x01(\x04R\x10completeKeyCount\x1a\\\n" +
 	"\x10TermOriginsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.sidelog.internal.TermOriginR\x05value:\x028\x01\"G\n" +

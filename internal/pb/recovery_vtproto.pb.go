@@ -31,6 +31,7 @@ func (m *LogCopy) CloneVT() *LogCopy {
 	r.LastIndex = m.LastIndex
 	r.LastTerm = m.LastTerm
 	r.CommitIndex = m.CommitIndex
+	r.CompleteKeyCount = m.CompleteKeyCount
 	if rhs := m.TermOrigins; rhs != nil {
 		tmpContainer := make(map[uint64]*TermOrigin, len(rhs))
 		for k, v := range rhs {
@@ -261,6 +262,9 @@ func (this *LogCopy) EqualVT(that *LogCopy) bool {
 		return false
 	}
 	if this.CommitIndex != that.CommitIndex {
+		return false
+	}
+	if this.CompleteKeyCount != that.CompleteKeyCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -549,6 +553,11 @@ func (m *LogCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CompleteKeyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteKeyCount))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.CommitIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
@@ -1048,6 +1057,9 @@ func (m *LogCopy) SizeVT() (n int) {
 	if m.CommitIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
 	}
+	if m.CompleteKeyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompleteKeyCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1535,6 +1547,25 @@ func (m *LogCopy) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteKeyCount", wireType)
+			}
+			m.CompleteKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompleteKeyCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2711,6 +2742,25 @@ func (m *LogCopy) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteKeyCount", wireType)
+			}
+			m.CompleteKeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompleteKeyCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -276,7 +276,8 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 	}
 	l.service.logger.Warn("recovered a group; acknowledged records may be lost", "group", clone.Group.Name, "former_group_id", formerID,
 		"group_id", clone.Group.GroupId, "recipient", recovery.SourceAddresses[storeID], "first_offset", response.FirstOffset, "next_offset", response.NextOffset,
-		"lost_offsets", api.FormatOffsetRanges(response.LostOffsets), "lost_entry_count", response.LostEntryCount, "unverified_offsets", response.UnverifiedOffsets)
+		"lost_offsets", api.FormatOffsetRanges(response.LostOffsets), "lost_entry_count", response.LostEntryCount, "unverified_offsets", response.UnverifiedOffsets,
+		"missing_key_count", response.MissingKeyCount, "lost_key_count", response.LostKeyCount)
 	return response, nil
 }
 

@@ -47,6 +47,8 @@ type merger struct {
 	partialRecordCount uint64
 	// snapshot is the latest one in the kept entries that State covers, or nil.
 	snapshot *api.Snapshot
+	// unappliedKeyCount counts the key records of the kept entries after State.
+	unappliedKeyCount uint64
 }
 
 var errEndOfLog = errors.New("the log has reached before_offset")
@@ -84,7 +86,8 @@ func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRe
 		m.setBase(base)
 	}
 	m.finishState()
-	return m.Result, s.visitKeys(ctx, m.addKey)
+	err = m.mergeKeys(ctx, s, hasConflict)
+	return m.Result, err
 }
 
 // checkVerified refuses to decide on intact entries that a leader may have overwritten. To keep one can show a record that was never
@@ -163,6 +166,9 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 	if isLast && beforeOffset == truncatedEnd {
 		m.State.FirstOffset, m.State.TruncatedIndex = max(m.State.FirstOffset, beforeOffset), max(m.State.TruncatedIndex, entry.Index)
 		m.Report.FirstOffset, m.FirstOffset = max(m.Report.FirstOffset, beforeOffset), min(m.FirstOffset, previous.NextOffset)
+	}
+	if entry.Index > m.State.Index {
+		m.unappliedKeyCount += uint64(len(replica.ListEntryKeys(entry)))
 	}
 	m.observeSnapshots(entry, previous.NextOffset, nextOffset)
 	if !isVerified {

@@ -31,6 +31,7 @@ func (l *Log) DescribeCopy(checkpoint *pb.Checkpoint) *pb.LogCopy {
 	described := describeLogState(&l.state)
 	described.Merge(describeCheckpoint(checkpoint))
 	described.LastIndex, described.LastTerm = l.last.Index, l.last.Term
+	described.CompleteKeyCount = checkpoint.State.GetKeyCount()
 	return described
 }
 
