@@ -13,3 +13,14 @@ If the offsets contradicted each other, it dropped all unverified entries instea
 **Cost.** Such a group stays unavailable until an operator decides.
 
 **Test.** `logmerge.TestMergeWithoutTermListsReportsWhatItCannotVerify`.
+
+## With every entry of the later terms lost
+
+**Found by** an independent model tester of the operator's tools: an overwritten record was kept as "not known to be committed". If a checkpoint of the later term was intact, the record even counted as committed.
+
+**Cause.** Only entries and lists of terms counted as evidence of a term, and the newest state's index counted as the commit index of any log.
+
+**Fix.** Checkpoints and the key records of lost stores name committed entries by index and term. If one has a later term than the log, the entries from its index on are dropped, and the earlier ones above the log's own commit index are unverified.
+Without such evidence the entry cannot be told from one that was acknowledged, and "not known to be committed" is true. A higher term in a vote shows only an election.
+
+**Tests.** `logmerge.TestMergeDropsEntriesThatALostTermHasOverwritten` and `logstore.TestSalvageFindsATermWhoseEntriesAreLost`.

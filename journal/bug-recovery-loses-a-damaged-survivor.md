@@ -14,3 +14,15 @@ Any other reader of that block, such as a compaction, still loses the store.
 `node decommission --wait` for the old ones made them healthy, with 3,000 of 3,000 records.
 
 **Tests.** `node.TestCloneReadsKeysPastADamagedBlockOfTheKeyIndex` and `sidelog.TestRecoverGroupFailsWhenItsOnlyCopyIsLost`.
+
+## The damaged store still got the only copy
+
+**Found by** an independent model tester of the operator's tools. The command no longer waited for ever, but failed: the store was lost right after the copy.
+
+**Cause.** The recipient was always the node with the newest log. Its status showed no damage, because the first scrub follows a start by minutes.
+
+**Fix.** Each candidate checks its tables, and the damaged ones come last. That alone failed in 1 of 2 runs: the damaged store became the second voter, and took the majority with it. It is now added last too.
+
+**Cost.** A recovery waits for a pass over the recipient's tables. Concurrent ones share it.
+
+**Tests.** `sidelog.TestRecoverGroupCopiesToAnotherNodeIfTheSurvivorHasADamagedTable` and `control.TestRecoveredGroupAddsAStoreWithADamagedTableLast`.

@@ -247,9 +247,5 @@ func TestRecoverGroupCopiesToAnotherNodeIfTheSurvivorLacksSpace(t *testing.T) {
 
 	sh.run("recover", "group", "g", "--accept-data-loss")
 	requireSameBytes(t, lines, sh.run("read", "g"))
-	var logs string
-	for _, node := range cluster.Nodes {
-		logs += readFile(t, node.LogPath)
-	}
-	require.True(t, strings.Contains(logs, " recipient=") && !strings.Contains(logs, " recipient="+survivor.Address), "the survivor has made the copy")
+	requireOtherRecipient(t, cluster, survivor)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/milvale/sidelog/api"
@@ -121,6 +120,9 @@ func (c *cloner) createReplica(ctx context.Context) (*api.RecoverGroupResponse, 
 	if _, err := c.workers.getSummary(ctx, groupID); member == nil || api.GetCode(err) != api.Code_CODE_REPLICA_NOT_FOUND {
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %d is not a new group with a member on %s", groupID, c.address)
 	}
+	if err := c.checkSpace(disk.SpaceWritesRefused); err != nil {
+		return nil, err
+	}
 	c.log, c.endOffsetsByTerm = c.store.NewLog(groupID, member.ReplicaId), map[uint64]uint64{}
 	result, err := c.sources.Merge(ctx, c.source, c.request, c)
 	// A changed source explains any other error.
@@ -128,7 +130,7 @@ func (c *cloner) createReplica(ctx context.Context) (*api.RecoverGroupResponse, 
 		err = c.startReplica(result)
 	}
 	if err != nil {
-		c.writer.Submit(c.log.Destroy(math.MaxUint64))
+		c.writer.Submit(c.log.AbandonCopy())
 		return nil, err
 	}
 	return result.Report, nil
@@ -284,11 +286,18 @@ func (c *cloner) commitIfFull(addedBytes int) error {
 	return c.commitLog(disk.SpaceImportsRefused)
 }
 
-// commitLog fails from refusedLevel on, because a write that does not fit stalls the whole store.
-func (c *cloner) commitLog(refusedLevel disk.SpaceLevel) error {
+// checkSpace fails from refusedLevel on, because a write that does not fit stalls the whole store.
+func (c *cloner) checkSpace(refusedLevel disk.SpaceLevel) error {
 	// A local copy outruns the periodic measurement.
 	if c.files.SetMainStoreBytes(c.store.GetDiskUsageBytes()); c.files.GetSpaceLevel() >= refusedLevel {
 		return api.Refusedf(api.Code_CODE_DISK_FULL, "node %s has no space for a copy of group %q", c.address, c.request.Group.Name)
+	}
+	return nil
+}
+
+func (c *cloner) commitLog(refusedLevel disk.SpaceLevel) error {
+	if err := c.checkSpace(refusedLevel); err != nil {
+		return err
 	}
 	write := c.log.TakeWrite()
 	if err := c.writer.Commit(c.ctx, write); errors.Is(err, logstore.ErrMissingFile) {

@@ -66,11 +66,15 @@ func (s *copyService) SalvageFormerStores(ctx context.Context) (groups []*pb.Des
 }
 
 // ReadCopy answers the clone of a peer.
-func (s *copyService) ReadCopy(ctx context.Context, request *pb.CopyRequest) (response *pb.CopyResponse, err error) {
-	ctx, cancel := s.bindContext(ctx)
+func (n *Node) ReadCopy(ctx context.Context, request *pb.CopyRequest) (response *pb.CopyResponse, err error) {
+	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
-	err = s.reader.readStore(func() (err error) {
-		response, err = s.readCopy(ctx, request)
+	if request.GetCheckTables() {
+		damagedTables, err := n.checkTables(ctx)
+		return &pb.CopyResponse{DamagedTableCount: uint64(len(damagedTables))}, err
+	}
+	err = n.reader.readStore(func() (err error) {
+		response, err = n.readCopy(ctx, request)
 		return err
 	})
 	return response, err

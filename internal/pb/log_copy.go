@@ -27,12 +27,33 @@ func (c *LogCopy) Merge(other *LogCopy) {
 	if other.CompareLast(c) > 0 {
 		c.LastIndex, c.LastTerm = other.LastIndex, other.LastTerm
 	}
-	c.FirstOffset, c.CommitIndex = max(c.FirstOffset, other.FirstOffset), max(c.CommitIndex, other.CommitIndex, other.State.GetIndex())
+	c.FirstOffset, c.CommitIndex = max(c.FirstOffset, other.FirstOffset), max(c.CommitIndex, other.CommitIndex)
 	c.CompleteKeyCount = max(c.CompleteKeyCount, other.CompleteKeyCount)
 	if c.TermOrigins == nil {
 		c.TermOrigins = map[uint64]*TermOrigin{}
 	}
 	maps.Copy(c.TermOrigins, other.TermOrigins)
+	for term, index := range other.CommittedIndexes {
+		c.AddCommittedEntry(index, term)
+	}
+}
+
+// AddCommittedEntry records that the entry with index and term has committed.
+func (c *LogCopy) AddCommittedEntry(index, term uint64) {
+	if c.CommittedIndexes == nil {
+		c.CommittedIndexes = map[uint64]uint64{}
+	}
+	c.CommittedIndexes[term] = min(index, cmp.Or(c.CommittedIndexes[term], index))
+}
+
+// FindLaterTermIndex returns the lowest index that is known to have committed in a term after LastTerm, or 0.
+func (c *LogCopy) FindLaterTermIndex() (foundIndex uint64) {
+	for term, index := range c.CommittedIndexes {
+		if term > c.LastTerm {
+			foundIndex = min(index, cmp.Or(foundIndex, index))
+		}
+	}
+	return foundIndex
 }
 
 // maxCopyPageBytes is the size at which a page of entries or keys ends.

@@ -33,11 +33,14 @@ type LogCopy struct {
 	// By term.
 	TermOrigins map[uint64]*TermOrigin `protobuf:"bytes,5,rep,name=term_origins,json=termOrigins,proto3" json:"term_origins,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The entry with the highest term, and then index.
-	LastIndex   uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm    uint64 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,7,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// As the entries and the LogState have it. The state may be ahead.
 	CommitIndex uint64 `protobuf:"varint,8,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// A replica has every unpruned key record through this sequence. A lost store may lack any.
 	CompleteKeyCount uint64 `protobuf:"varint,9,opt,name=complete_key_count,json=completeKeyCount,proto3" json:"complete_key_count,omitempty"`
+	// By term: the lowest index of a committed entry that a checkpoint or a key record names.
+	CommittedIndexes map[uint64]uint64 `protobuf:"bytes,10,rep,name=committed_indexes,json=committedIndexes,proto3" json:"committed_indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -135,6 +138,13 @@ func (x *LogCopy) GetCompleteKeyCount() uint64 {
 	return 0
 }
 
+func (x *LogCopy) GetCommittedIndexes() map[uint64]uint64 {
+	if x != nil {
+		return x.CommittedIndexes
+	}
+	return nil
+}
+
 // TermOrigin locates the first entry of a term. It is the same in every log that has an entry of that term.
 type TermOrigin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -199,7 +209,9 @@ type CopyRequest struct {
 	//	*CopyRequest_EntriesAfterIndex
 	//	*CopyRequest_KeysAfterSequence
 	//	*CopyRequest_Chunk_
-	Part          isCopyRequest_Part `protobuf_oneof:"part"`
+	Part isCopyRequest_Part `protobuf_oneof:"part"`
+	// Asks for damaged_table_count instead.
+	CheckTables   bool `protobuf:"varint,5,opt,name=check_tables,json=checkTables,proto3" json:"check_tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +287,13 @@ func (x *CopyRequest) GetChunk() *CopyRequest_Chunk {
 	return nil
 }
 
+func (x *CopyRequest) GetCheckTables() bool {
+	if x != nil {
+		return x.CheckTables
+	}
+	return false
+}
+
 type isCopyRequest_Part interface {
 	isCopyRequest_Part()
 }
@@ -307,9 +326,11 @@ type CopyResponse struct {
 	// The index or sequence through which the page is complete.
 	Through uint64 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
 	// Unchecked bytes of a side file. Empty if they cannot be read.
-	Chunk         []byte `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Chunk []byte `protobuf:"bytes,5,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// The damaged tables of the node's current store.
+	DamagedTableCount uint64 `protobuf:"varint,6,opt,name=damaged_table_count,json=damagedTableCount,proto3" json:"damaged_table_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CopyResponse) Reset() {
@@ -375,6 +396,13 @@ func (x *CopyResponse) GetChunk() []byte {
 		return x.Chunk
 	}
 	return nil
+}
+
+func (x *CopyResponse) GetDamagedTableCount() uint64 {
+	if x != nil {
+		return x.DamagedTableCount
+	}
+	return 0
 }
 
 // CloneRequest asks a store to merge the copies of one group into a new group.
@@ -469,7 +497,7 @@ type CopyRequest_Chunk struct {
 
 func (x *CopyRequest_Chunk) Reset() {
 	*x = CopyRequest_Chunk{}
-	mi := &file_internal_pb_recovery_proto_msgTypes[6]
+	mi := &file_internal_pb_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +509,7 @@ func (x *CopyRequest_Chunk) String() string {
 func (*CopyRequest_Chunk) ProtoMessage() {}
 
 func (x *CopyRequest_Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_recovery_proto_msgTypes[6]
+	mi := &file_internal_pb_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +556,7 @@ type CopyResponse_StoredEntry struct {
 
 func (x *CopyResponse_StoredEntry) Reset() {
 	*x = CopyResponse_StoredEntry{}
-	mi := &file_internal_pb_recovery_proto_msgTypes[7]
+	mi := &file_internal_pb_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +568,7 @@ func (x *CopyResponse_StoredEntry) String() string {
 func (*CopyResponse_StoredEntry) ProtoMessage() {}
 
 func (x *CopyResponse_StoredEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_recovery_proto_msgTypes[7]
+	mi := &file_internal_pb_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +602,7 @@ var File_internal_pb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_pb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/pb/recovery.proto\x12\x10sidelog.internal\x1a\x19internal/pb/storage.proto\"\xfe\x03\n" +
+	"\x1ainternal/pb/recovery.proto\x12\x10sidelog.internal\x1a\x19internal/pb/storage.proto\"\xa1\x05\n" +
 	"\aLogCopy\x12.\n" +
 	"\x04base\x18\x01 \x01(\v2\x1a.sidelog.internal.PositionR\x04base\x12!\n" +
 	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\x122\n" +
@@ -585,31 +613,38 @@ const file_internal_pb_recovery_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12!\n" +
 	"\fcommit_index\x18\b \x01(\x04R\vcommitIndex\x12,\n" +
-	"\x12complete_key_count\x18\t \x01(\x04R\x10completeKeyCount\x1a\\\n" +
+	"\x12complete_key_count\x18\t \x01(\x04R\x10completeKeyCount\x12\\\n" +
+	"\x11committed_indexes\x18\n" +
+	" \x03(\v2/.sidelog.internal.LogCopy.CommittedIndexesEntryR\x10committedIndexes\x1a\\\n" +
 	"\x10TermOriginsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.sidelog.internal.TermOriginR\x05value:\x028\x01\"G\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.sidelog.internal.TermOriginR\x05value:\x028\x01\x1aC\n" +
+	"\x15CommittedIndexesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"G\n" +
 	"\n" +
 	"TermOrigin\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12#\n" +
-	"\rprevious_term\x18\x02 \x01(\x04R\fpreviousTerm\"\xa5\x02\n" +
+	"\rprevious_term\x18\x02 \x01(\x04R\fpreviousTerm\"\xc8\x02\n" +
 	"\vCopyRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x120\n" +
 	"\x13entries_after_index\x18\x02 \x01(\x04H\x00R\x11entriesAfterIndex\x120\n" +
 	"\x13keys_after_sequence\x18\x03 \x01(\x04H\x00R\x11keysAfterSequence\x12;\n" +
-	"\x05chunk\x18\x04 \x01(\v2#.sidelog.internal.CopyRequest.ChunkH\x00R\x05chunk\x1aR\n" +
+	"\x05chunk\x18\x04 \x01(\v2#.sidelog.internal.CopyRequest.ChunkH\x00R\x05chunk\x12!\n" +
+	"\fcheck_tables\x18\x05 \x01(\bR\vcheckTables\x1aR\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vchunk_index\x18\x03 \x01(\rR\n" +
 	"chunkIndexB\x06\n" +
-	"\x04part\"\x9f\x02\n" +
+	"\x04part\"\xcf\x02\n" +
 	"\fCopyResponse\x12-\n" +
 	"\x04copy\x18\x01 \x01(\v2\x19.sidelog.internal.LogCopyR\x04copy\x12D\n" +
 	"\aentries\x18\x02 \x03(\v2*.sidelog.internal.CopyResponse.StoredEntryR\aentries\x12/\n" +
 	"\x04keys\x18\x03 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x14\n" +
-	"\x05chunk\x18\x05 \x01(\fR\x05chunk\x1a9\n" +
+	"\x05chunk\x18\x05 \x01(\fR\x05chunk\x12.\n" +
+	"\x13damaged_table_count\x18\x06 \x01(\x04R\x11damagedTableCount\x1a9\n" +
 	"\vStoredEntry\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\xf0\x01\n" +
@@ -633,7 +668,7 @@ func file_internal_pb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_pb_recovery_proto_rawDescData
 }
 
-var file_internal_pb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_pb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_pb_recovery_proto_goTypes = []any{
 	(*LogCopy)(nil),                  // 0: sidelog.internal.LogCopy
 	(*TermOrigin)(nil),               // 1: sidelog.internal.TermOrigin
@@ -641,29 +676,31 @@ var file_internal_pb_recovery_proto_goTypes = []any{
 	(*CopyResponse)(nil),             // 3: sidelog.internal.CopyResponse
 	(*CloneRequest)(nil),             // 4: sidelog.internal.CloneRequest
 	nil,                              // 5: sidelog.internal.LogCopy.TermOriginsEntry
-	(*CopyRequest_Chunk)(nil),        // 6: sidelog.internal.CopyRequest.Chunk
-	(*CopyResponse_StoredEntry)(nil), // 7: sidelog.internal.CopyResponse.StoredEntry
-	(*Position)(nil),                 // 8: sidelog.internal.Position
-	(*GroupState)(nil),               // 9: sidelog.internal.GroupState
-	(*Descriptor)(nil),               // 10: sidelog.internal.Descriptor
-	(*KeyRecord)(nil),                // 11: sidelog.internal.KeyRecord
+	nil,                              // 6: sidelog.internal.LogCopy.CommittedIndexesEntry
+	(*CopyRequest_Chunk)(nil),        // 7: sidelog.internal.CopyRequest.Chunk
+	(*CopyResponse_StoredEntry)(nil), // 8: sidelog.internal.CopyResponse.StoredEntry
+	(*Position)(nil),                 // 9: sidelog.internal.Position
+	(*GroupState)(nil),               // 10: sidelog.internal.GroupState
+	(*Descriptor)(nil),               // 11: sidelog.internal.Descriptor
+	(*KeyRecord)(nil),                // 12: sidelog.internal.KeyRecord
 }
 var file_internal_pb_recovery_proto_depIdxs = []int32{
-	8,  // 0: sidelog.internal.LogCopy.base:type_name -> sidelog.internal.Position
-	9,  // 1: sidelog.internal.LogCopy.state:type_name -> sidelog.internal.GroupState
-	10, // 2: sidelog.internal.LogCopy.group:type_name -> sidelog.internal.Descriptor
+	9,  // 0: sidelog.internal.LogCopy.base:type_name -> sidelog.internal.Position
+	10, // 1: sidelog.internal.LogCopy.state:type_name -> sidelog.internal.GroupState
+	11, // 2: sidelog.internal.LogCopy.group:type_name -> sidelog.internal.Descriptor
 	5,  // 3: sidelog.internal.LogCopy.term_origins:type_name -> sidelog.internal.LogCopy.TermOriginsEntry
-	6,  // 4: sidelog.internal.CopyRequest.chunk:type_name -> sidelog.internal.CopyRequest.Chunk
-	0,  // 5: sidelog.internal.CopyResponse.copy:type_name -> sidelog.internal.LogCopy
-	7,  // 6: sidelog.internal.CopyResponse.entries:type_name -> sidelog.internal.CopyResponse.StoredEntry
-	11, // 7: sidelog.internal.CopyResponse.keys:type_name -> sidelog.internal.KeyRecord
-	10, // 8: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
-	1,  // 9: sidelog.internal.LogCopy.TermOriginsEntry.value:type_name -> sidelog.internal.TermOrigin
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 4: sidelog.internal.LogCopy.committed_indexes:type_name -> sidelog.internal.LogCopy.CommittedIndexesEntry
+	7,  // 5: sidelog.internal.CopyRequest.chunk:type_name -> sidelog.internal.CopyRequest.Chunk
+	0,  // 6: sidelog.internal.CopyResponse.copy:type_name -> sidelog.internal.LogCopy
+	8,  // 7: sidelog.internal.CopyResponse.entries:type_name -> sidelog.internal.CopyResponse.StoredEntry
+	12, // 8: sidelog.internal.CopyResponse.keys:type_name -> sidelog.internal.KeyRecord
+	11, // 9: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
+	1,  // 10: sidelog.internal.LogCopy.TermOriginsEntry.value:type_name -> sidelog.internal.TermOrigin
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_recovery_proto_init() }
@@ -684,7 +721,7 @@ func file_internal_pb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_recovery_proto_rawDesc), len(file_internal_pb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

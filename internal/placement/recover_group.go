@@ -78,10 +78,16 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 	source := recovery.SourceAddresses[recovery.Recipient.StoreId]
 	var response *api.RecoverGroupResponse
 	if request.AcceptDataLoss {
-		response, err = l.replaceGroup(ctx, request, former, sourceIDs, addresses, recovery)
-		if api.GetCode(err) == api.Code_CODE_DISK_FULL && l.changeRecipient(recovery) {
+		// Replacement nodes may still be starting, and the version rises once the missing ones are lost. Otherwise replaceGroup says so.
+		waitCtx, cancel := context.WithTimeout(ctx, recoveryWaitTimeout)
+		defer cancel()
+		_ = l.waitUntil(waitCtx, func(c *control.Controller) bool {
+			return c.HasRecoveryTarget(former.GroupId, recovery.Recipient.StoreId) && c.CheckRecoveryVersion() == nil
+		})
+		err = l.tryRecipients(ctx, recovery, func() (err error) {
 			response, err = l.replaceGroup(ctx, request, former, sourceIDs, addresses, recovery)
-		}
+			return err
+		})
 	} else {
 		response, err = l.service.sendRecovery(ctx, recovery)
 	}
@@ -202,14 +208,31 @@ func (s *Service) sendRecovery(ctx context.Context, recovery *metapb.RecoverRepl
 	return peer.RecoverReplica(ctx, recovery)
 }
 
-// changeRecipient directs the recovery to the other store with the most free space, and reports whether there is one.
-func (l *leader) changeRecipient(recovery *metapb.RecoverReplicaRequest) (isChanged bool) {
-	l.inspect(func(c *control.Controller) {
-		if storeID := c.FindEmptiestStore(recovery.Recipient.StoreId); storeID != 0 {
-			recovery.Recipient, recovery.SourceAddresses[storeID], isChanged = l.service.buildRecipient(storeID), c.GetAddress(storeID), true
+// tryRecipients directs recovery to one store after another, until attempt finds room: to its recipient, and then to the others by their free space.
+// Stores with a damaged table come last, because the compaction that a copy causes can lose such a store, and the only replica with it.
+func (l *leader) tryRecipients(ctx context.Context, recovery *metapb.RecoverReplicaRequest, attempt func() error) (err error) {
+	const maxAttemptCount = 3
+	storeIDs := []uint64{recovery.Recipient.StoreId}
+	l.inspect(func(c *control.Controller) { storeIDs = append(storeIDs, c.ListEmptiestStores(storeIDs[0])...) })
+	for index, storeCount, attemptCount := 0, len(storeIDs), 0; index < len(storeIDs) && attemptCount < maxAttemptCount; index++ {
+		storeID, address := storeIDs[index], recovery.SourceAddresses[storeIDs[index]]
+		l.inspect(func(c *control.Controller) { address = cmp.Or(address, c.GetAddress(storeID)) })
+		if index < storeCount {
+			// The status is no substitute, because the first scrub follows a start by minutes.
+			checked, err := l.service.newCopySource(storeID, address)(ctx, &pb.CopyRequest{GroupId: recovery.Clone.SourceGroupId, CheckTables: true})
+			if err != nil || checked.DamagedTableCount > 0 {
+				l.inspect(func(c *control.Controller) { c.ObserveDamagedTables(storeID, checked.GetDamagedTableCount()) })
+				storeIDs = append(storeIDs, storeID)
+				continue
+			}
 		}
-	})
-	return isChanged
+		recovery.Recipient, recovery.SourceAddresses[storeID] = l.service.buildRecipient(storeID), address
+		if err = attempt(); api.GetCode(err) != api.Code_CODE_DISK_FULL {
+			break
+		}
+		attemptCount++
+	}
+	return err
 }
 
 // replaceGroup replaces former, which is the first of formerIDs. The others are its predecessors. addresses holds the answering stores.
@@ -217,12 +240,6 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 	addresses map[uint64]string, recovery *metapb.RecoverReplicaRequest,
 ) (*api.RecoverGroupResponse, error) {
 	clone, storeID, formerID := recovery.Clone, recovery.Recipient.StoreId, former.GroupId
-	// Replacement nodes may still be starting, and the version rises once the missing ones are lost. Otherwise the update says so.
-	waitCtx, cancel := context.WithTimeout(ctx, recoveryWaitTimeout)
-	defer cancel()
-	_ = l.waitUntil(waitCtx, func(c *control.Controller) bool {
-		return c.HasRecoveryTarget(formerID, storeID) && c.CheckRecoveryVersion() == nil
-	})
 	err := l.update(ctx, func(c *control.Controller) (err error) {
 		clone.Group = nil
 		if err = c.CheckRecoveryVersion(); err == nil {

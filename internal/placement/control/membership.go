@@ -167,7 +167,7 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 	}
 	for _, member := range g.config.Members {
 		// A full store makes room for a recovered group only once another learner votes.
-		if g.isRecovering() && !c.getOrAddStore(member.StoreId).hasSpace() {
+		if (g.isRecovering() && !c.getOrAddStore(member.StoreId).hasSpace()) || c.defersDamagedStore(g, member.StoreId) {
 			continue
 		}
 		if member.Learner && c.isLive(member.StoreId) && (slices.Contains(g.target, member.StoreId) || g.needsDemotedMember()) {
@@ -177,7 +177,7 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 		}
 	}
 	for _, storeID := range g.target {
-		if catalog.FindMember(g.config, storeID) == nil && c.isLive(storeID) {
+		if catalog.FindMember(g.config, storeID) == nil && c.isLive(storeID) && !c.defersDamagedStore(g, storeID) {
 			if g.reserveCopy(c.stores[storeID]) {
 				return buildChange(pb.MembershipChange_KIND_ADD_LEARNER, storeID)
 			}

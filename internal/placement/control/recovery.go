@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -84,14 +85,34 @@ func (c *Controller) CheckMissingVoters(config *pb.Descriptor, replicas map[uint
 		"start them, or make sure that they are stopped for good and run 'sidelog node mark-lost ADDRESS' for each", config.Name, strings.Join(undeclared, ", "))
 }
 
-// FindEmptiestStore returns the store other than excludedID that can take a replica and has the most free space, or 0.
-func (t *storeTable) FindEmptiestStore(excludedID uint64) (foundID uint64) {
+// ListEmptiestStores returns the stores other than excludedID that can take a replica, by descending free space.
+func (t *storeTable) ListEmptiestStores(excludedID uint64) (storeIDs []uint64) {
 	for storeID, s := range t.stores {
-		if storeID != excludedID && s.isAvailable() && (foundID == 0 || s.status.DiskAvailableBytes > t.stores[foundID].status.DiskAvailableBytes) {
-			foundID = storeID
+		if storeID != excludedID && s.isAvailable() {
+			storeIDs = append(storeIDs, storeID)
 		}
 	}
-	return foundID
+	slices.SortFunc(storeIDs, func(a, b uint64) int {
+		return cmp.Compare(t.stores[b].status.DiskAvailableBytes, t.stores[a].status.DiskAvailableBytes)
+	})
+	return storeIDs
+}
+
+// ObserveDamagedTables takes in the result of a check ahead of the store's next report.
+func (t *storeTable) ObserveDamagedTables(storeID, tableCount uint64) {
+	if s := t.stores[storeID]; s != nil && s.status != nil && tableCount > 0 {
+		s.status = s.status.CloneVT()
+		s.status.DamagedTableCount = tableCount
+	}
+}
+
+// defersDamagedStore reports whether storeID has a damaged table, and a recovered group can first add
+// a voter without one. The copy can lose that store, and a group of two voters would lose its majority.
+func (c *Controller) defersDamagedStore(g *group, storeID uint64) bool {
+	isDamaged := func(storeID uint64) bool { return c.getOrAddStore(storeID).status.GetDamagedTableCount() > 0 }
+	return g.isRecovering() && isDamaged(storeID) && slices.ContainsFunc(g.target, func(otherID uint64) bool {
+		return !catalog.IsVoter(g.config, otherID) && c.isLive(otherID) && c.stores[otherID].hasSpace() && !isDamaged(otherID)
+	})
 }
 
 // CheckRecoveryComplete returns a retriable error while a recovered group has too few voters for writes.

@@ -37,6 +37,8 @@ type merger struct {
 	request *pb.CloneRequest
 	log     *pb.LogCopy
 	sink    Sink
+	// commitIndex includes the state's index, unless the state may stem from other entries than those of log.
+	commitIndex uint64
 	// last has the index, term and next offset of the sink's last entry. It is zero before SetBase.
 	last logstore.Position
 	// hasReplacedEntry means that the running totals may differ from the source's.
@@ -57,7 +59,10 @@ var errEndOfLog = errors.New("the log has reached before_offset")
 // truncated, and those after the last one are dropped. Each other lost record becomes a
 // placeholder, which is empty and has api.LostRecordMetadata, so that later records keep their offsets.
 func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRequest, sink Sink) (Result, error) {
-	m := &merger{request: request, log: log, sink: sink}
+	m := &merger{request: request, log: log, sink: sink, commitIndex: log.CommitIndex}
+	if log.FindLaterTermIndex() == 0 {
+		m.commitIndex = max(m.commitIndex, log.State.GetIndex())
+	}
 	// Index 1 is the base of a new group.
 	m.State, m.Report = cmp.Or(log.State.CloneVT(), &pb.GroupState{Index: 1}), &api.RecoverGroupResponse{}
 	hasConflict, err := s.findOffsetConflict(ctx, log)
@@ -251,7 +256,7 @@ func (m *merger) appendBody(position logstore.Position, body *pb.Entry) error {
 }
 
 func (m *merger) appendEntry(position logstore.Position, entry *logstore.RaftEntry) error {
-	if m.last = position; position.Index <= m.log.CommitIndex {
+	if m.last = position; position.Index <= m.commitIndex {
 		m.Report.CommittedOffset = position.NextOffset
 	}
 	// Placeholders may be spread over their entries differently than the lost records were.

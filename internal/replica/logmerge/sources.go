@@ -82,14 +82,18 @@ func (s Sources) visitKeys(ctx context.Context, visit func(*pb.KeyRecord) error)
 // visitEntries visits the entries of the described log that any node has intact, in order.
 // isVerified is false for an entry that may have been overwritten.
 func (s Sources) visitEntries(ctx context.Context, log *pb.LogCopy, visit func(entry *logstore.Entry, isVerified bool) error) error {
-	terms := newTermTable(log)
-	return s.visitPages(ctx, log.Base.GetIndex(), log.LastIndex, func(after uint64) *pb.CopyRequest {
+	terms, lastIndex, verifiedIndex := newTermTable(log), log.LastIndex, log.LastIndex
+	// A leader whose entries are all lost has overwritten the log from this index on, and perhaps its earlier uncommitted entries.
+	if index := log.FindLaterTermIndex(); index > 0 {
+		lastIndex, verifiedIndex = min(lastIndex, index-1), log.CommitIndex
+	}
+	return s.visitPages(ctx, log.Base.GetIndex(), lastIndex, func(after uint64) *pb.CopyRequest {
 		return &pb.CopyRequest{GroupId: s.GroupID, Part: &pb.CopyRequest_EntriesAfterIndex{EntriesAfterIndex: after}}
 	}, func(page *pb.CopyResponse) error {
 		slices.SortFunc(page.Entries, func(a, b *pb.CopyResponse_StoredEntry) int { return cmp.Compare(a.Index, b.Index) })
 		var candidates []*logstore.Entry
 		for i, stored := range page.Entries {
-			if stored.Index > min(page.Through, log.LastIndex) {
+			if stored.Index > min(page.Through, lastIndex) {
 				break
 			}
 			if entry, err := logstore.DecodeEntry(stored.Index, stored.Value); err == nil {
@@ -99,7 +103,7 @@ func (s Sources) visitEntries(ctx context.Context, log *pb.LogCopy, visit func(e
 				continue
 			}
 			if entry := terms.takeEntry(stored.Index, candidates); entry != nil {
-				if err := visit(entry, entry.Term == terms.maxTerm); err != nil {
+				if err := visit(entry, entry.Term == terms.maxTerm && entry.Index <= verifiedIndex); err != nil {
 					return err
 				}
 			}

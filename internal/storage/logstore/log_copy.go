@@ -23,7 +23,16 @@ func describeLogState(state *pb.LogState) *pb.LogCopy {
 }
 
 func describeCheckpoint(checkpoint *pb.Checkpoint) *pb.LogCopy {
-	return &pb.LogCopy{State: checkpoint.State, Group: checkpoint.Descriptors[len(checkpoint.Descriptors)-1]}
+	described := &pb.LogCopy{State: checkpoint.State, Group: checkpoint.Descriptors[len(checkpoint.Descriptors)-1]}
+	if applied := checkpoint.Applied; applied != nil {
+		described.AddCommittedEntry(applied.Index, applied.Term)
+	}
+	for _, producer := range checkpoint.State.GetProducers() {
+		for _, result := range producer.Results {
+			described.AddCommittedEntry(result.Index, result.Term)
+		}
+	}
+	return described
 }
 
 // DescribeCopy describes the log of the replica that has checkpoint.
@@ -33,6 +42,13 @@ func (l *Log) DescribeCopy(checkpoint *pb.Checkpoint) *pb.LogCopy {
 	described.LastIndex, described.LastTerm = l.last.Index, l.last.Term
 	described.CompleteKeyCount = checkpoint.State.GetKeyCount()
 	return described
+}
+
+// AbandonCopy is Destroy for a log that a recovery was filling. It omits the pending entries and values, for which the disk may have no room (I15).
+func (l *Log) AbandonCopy() *Write {
+	write := l.getWrite()
+	write.operations = slices.DeleteFunc(write.operations, func(op operation) bool { return op.kind == operationSetEntry || op.kind == operationSet })
+	return l.Destroy(math.MaxUint64)
 }
 
 // ReadEntryPage adds a page of the group's intact entries after afterIndex to response.

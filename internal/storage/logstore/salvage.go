@@ -33,6 +33,8 @@ type Salvage struct {
 	index        *Store
 	segmentPaths []string
 	copies       map[uint64]*pb.LogCopy
+	// keyTerms holds, during the scan, the CommittedIndexes of each group's key records, which alone make no copy.
+	keyTerms map[uint64]*pb.LogCopy
 	// A group's replica was removed if its highest ID does not exceed its tombstone.
 	replicaIDs, tombstones map[uint64]uint64
 	values                 map[string][]byte
@@ -83,7 +85,7 @@ func ReadSalvageSummary(ctx context.Context, config Config, directories []string
 // scanLostStores adds the entries and key records to index, unless that is nil.
 func scanLostStores(ctx context.Context, config Config, directories []string, index *Store) (*Salvage, error) {
 	s := &Salvage{
-		fs: config.FS, logger: config.Logger, index: index, copies: map[uint64]*pb.LogCopy{},
+		fs: config.FS, logger: config.Logger, index: index, copies: map[uint64]*pb.LogCopy{}, keyTerms: map[uint64]*pb.LogCopy{},
 		replicaIDs: map[uint64]uint64{}, tombstones: map[uint64]uint64{}, values: map[string][]byte{},
 	}
 	for _, directory := range directories {
@@ -94,6 +96,10 @@ func scanLostStores(ctx context.Context, config Config, directories []string, in
 	maps.DeleteFunc(s.copies, func(groupID uint64, _ *pb.LogCopy) bool {
 		return s.tombstones[groupID] >= max(s.replicaIDs[groupID], 1)
 	})
+	for groupID, described := range s.copies {
+		described.Merge(cmp.Or(s.keyTerms[groupID], &pb.LogCopy{}))
+	}
+	s.keyTerms = nil
 	return s, nil
 }
 
@@ -116,6 +122,17 @@ func (s *Salvage) mergeCopy(groupID uint64, part *pb.LogCopy) {
 		s.copies[groupID] = &pb.LogCopy{}
 	}
 	s.copies[groupID].Merge(part)
+}
+
+// observeKeyTerm ignores a clipped run, which may name an entry that a recovery has dropped.
+func (s *Salvage) observeKeyTerm(groupID uint64, record *pb.KeyRecord) {
+	if record.StreamRun.GetLostEnd() {
+		return
+	}
+	if s.keyTerms[groupID] == nil {
+		s.keyTerms[groupID] = &pb.LogCopy{}
+	}
+	s.keyTerms[groupID].AddCommittedEntry(record.Result.GetIndex(), record.Result.GetTerm())
 }
 
 // addValue takes one version of a Pebble key, and skips a malformed one.
@@ -141,6 +158,7 @@ func (s *Salvage) addValue(key, value []byte) error {
 		}
 	case prefixKey, prefixKeyIndex:
 		if record, err := decodeKeyRecord(value); err == nil {
+			s.observeKeyTerm(groupID, record)
 			return s.setIndexKey(makeKey(prefixKeyIndex, groupID, record.Result.GetSequence()), value)
 		}
 	case prefixEntry:
