@@ -231,7 +231,9 @@ type Error struct {
 	// With CODE_NOT_LEADER: the node is degraded, so it hands over its other leaderships too.
 	NodeDegraded bool `protobuf:"varint,9,opt,name=node_degraded,json=nodeDegraded,proto3" json:"node_degraded,omitempty"`
 	// With CODE_CONFLICT: the setting may have changed after the version that the request names.
-	Superseded    bool `protobuf:"varint,20,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	Superseded bool `protobuf:"varint,20,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// With CODE_DAMAGED from ReadRecord: as in ReadRecordResponse.
+	GroupId       uint64 `protobuf:"varint,21,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +338,13 @@ func (x *Error) GetSuperseded() bool {
 	return false
 }
 
+func (x *Error) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
 // Snapshot locates an application snapshot.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -396,7 +405,7 @@ var File_api_error_proto protoreflect.FileDescriptor
 const file_api_error_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/error.proto\x12\n" +
-	"sidelog.v1\"\x9a\x03\n" +
+	"sidelog.v1\"\xb5\x03\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.sidelog.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12-\n" +
@@ -410,7 +419,8 @@ const file_api_error_proto_rawDesc = "" +
 	"\rnode_degraded\x18\t \x01(\bR\fnodeDegraded\x12\x1e\n" +
 	"\n" +
 	"superseded\x18\x14 \x01(\bR\n" +
-	"supersededB\x12\n" +
+	"superseded\x12\x19\n" +
+	"\bgroup_id\x18\x15 \x01(\x04R\agroupIdB\x12\n" +
 	"\x10_available_bytes\"G\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12#\n" +

@@ -2933,8 +2933,10 @@ func (x *ReadRecordRequest) GetSkipBytes() uint64 {
 type ReadRecordResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first message only, without data.
-	Record        *Record `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
-	Data          []byte  `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Record *Record `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	Data   []byte  `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	// Set with record. A read that continues on another replica must pin it, because that node may hold a deleted group of this name.
+	GroupId       uint64 `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2981,6 +2983,13 @@ func (x *ReadRecordResponse) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *ReadRecordResponse) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
 }
 
 type SubscribeRequest struct {
@@ -4503,10 +4512,11 @@ const file_api_log_proto_rawDesc = "" +
 	"\n" +
 	"min_offset\x18\x05 \x01(\x04R\tminOffset\x12\x1d\n" +
 	"\n" +
-	"skip_bytes\x18\x06 \x01(\x04R\tskipBytes\"T\n" +
+	"skip_bytes\x18\x06 \x01(\x04R\tskipBytes\"o\n" +
 	"\x12ReadRecordResponse\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.sidelog.v1.RecordR\x06record\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"g\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x19\n" +
+	"\bgroup_id\x18\x03 \x01(\x04R\agroupId\"g\n" +
 	"\x10SubscribeRequest\x12)\n" +
 	"\x03add\x18\x01 \x03(\v2\x17.sidelog.v1.ReadRequestR\x03add\x12(\n" +
 	"\x10remove_group_ids\x18\x02 \x03(\x04R\x0eremoveGroupIds\"G\n" +

@@ -220,7 +220,21 @@ type RangeSelector func(record *api.Record) (startBytes, endBytes uint64, err er
 // request.SkipBytes if it is nil. Of a side file it reads only the chunks that hold them.
 func (r *recordReader) ReadRecordRange(ctx context.Context, request *api.ReadRecordRequest, selectRange RangeSelector, charge *memory.Charge,
 	emit func(*api.ReadRecordResponse) error,
-) error {
+) (err error) {
+	if request.GroupId == 0 {
+		target, err := r.registry.resolveTarget(request)
+		if err != nil {
+			return err
+		}
+		request = request.CloneVT()
+		request.GroupId = target.GroupID
+	}
+	defer func() {
+		if api.GetCode(err) == api.Code_CODE_DAMAGED {
+			failure := api.AsError(err).CloneVT()
+			failure.GroupId, err = request.GroupId, failure
+		}
+	}()
 	record, payload, err := r.findChargedRecord(ctx, request, charge)
 	if err != nil {
 		return err
@@ -237,7 +251,7 @@ func (r *recordReader) ReadRecordRange(ctx context.Context, request *api.ReadRec
 			return err
 		}
 	}
-	response := &api.ReadRecordResponse{Record: record}
+	response := &api.ReadRecordResponse{Record: record, GroupId: request.GroupId}
 	emitData := func(data []byte) error {
 		response.Data = data
 		err := emit(response)

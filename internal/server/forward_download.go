@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 
@@ -16,7 +17,8 @@ const forwardedDownloadBytes = 2 * api.MaxChunkBytes
 
 // routedDownload is a ReadRecord call that continues on another replica if its source fails or is damaged.
 type routedDownload struct {
-	call *grpcCall
+	call   *grpcCall
+	routed *routedCall
 	// request describes what the client still lacks.
 	request *api.ReadRecordRequest
 	send    func(message any) error
@@ -39,6 +41,7 @@ func (c *grpcCall) routeReadRecord(request *api.ReadRecordRequest, readLocally r
 			return d.convertDamage(d.forward(next))
 		},
 	}
+	d.routed = call
 	err := c.router.route(c.ctx, call)
 	// A transfer can outlast electionTimeout, so one that has made progress is routed again.
 	for routedBytes := initialBytes; call.isRetriable(err) && request.SkipBytes > routedBytes; {
@@ -57,13 +60,17 @@ func (d *routedDownload) convertDamage(err error) error {
 		return err
 	}
 	d.damage = err
-	d.allowFollowers()
+	d.allowFollowers(api.AsError(err).GroupId)
 	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "%v", err)
 }
 
 // allowFollowers requires that the record is committed, so that every replica's copy is the same.
-func (d *routedDownload) allowFollowers() {
-	d.request.Consistency, d.request.MinOffset = api.Consistency_CONSISTENCY_FOLLOWER, d.request.Offset+1
+// groupID is that of the record's source. It is 0 if that node runs an earlier release.
+func (d *routedDownload) allowFollowers(groupID uint64) {
+	d.request.MinOffset = d.request.Offset + 1
+	if groupID = cmp.Or(groupID, d.request.GroupId); groupID != 0 {
+		d.routed.groupID, d.routed.isPinUnconfirmed, d.request.Consistency = groupID, false, api.Consistency_CONSISTENCY_FOLLOWER
+	}
 }
 
 // sendResponse omits the description from a second source.
@@ -72,7 +79,7 @@ func (d *routedDownload) sendResponse(response *api.ReadRecordResponse) error {
 	case response.Record == nil:
 	case d.record == nil:
 		d.record = response.Record.CloneVT()
-		d.allowFollowers()
+		d.allowFollowers(response.GroupId)
 	case bytes.Equal(response.Record.Digest, d.record.Digest):
 		response = &api.ReadRecordResponse{Data: response.Data}
 	default:
