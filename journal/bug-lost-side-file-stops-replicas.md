@@ -1,22 +1,19 @@
-# A side file without an intact copy stopped new replicas
+# A side file without an intact copy stops new replicas: a failed fix
 
-**Found by** a model reader of the history, with [the same fault for inline records](bug-open-damage.md), which stays open.
+**Found by** a model reader of the history. It is the [open bug](bug-open-damage.md) for side files.
 
-**How it showed.** One of three nodes was lost, and one side file was damaged on both others. The new replica stayed a learner without any later record.
+**How it shows.** One of three nodes is lost, and one side file is damaged on both others. The new replica stays a learner without any later record.
 
-**Cause.** A replica took an entry only with its payload (I4), and no source had one.
+**Cause.** A replica takes an entry only with its payload (I4), and no source has one.
 
-**Fix.** After four failed fetches, the replica asks only the leader and the live members. If each answers that it has no intact copy, and the entry has committed,
-the replica stores it with a missing, damaged file (`replica/lost_payload.go`). That equals a file that vanished after its link, which reads, `verify`, the repair and
-the check before a voter's removal already handle. The writer still blocks such a file of an uncommitted entry. No format or frame changes.
+**Attempt.** In 16e30cd, a replica stored a committed entry with a missing file once every live member had denied having an intact copy. On real processes
+it then voted within 15 s, and a returning node repaired the others.
 
-**Where the stop remains.** Below cluster version 4, because an earlier meta leader removes voters without a check. In a recovered group that has not reached
-its voters, because the former copies, which may be intact, go without a check once it has. A second recovery reads them.
+**Why it was reverted.** An independent model tester of that change lost the last intact copy in two ways, each in 2 of 2 runs and in none before:
 
-**Cost.** I4 has an exception. The lost member stays listed as a learner, and its store is kept, until the file is repaired or truncated.
+- A lost store shares `side/` with its successor. Linking the missing file unlinked the lost store's intact one of the same name.
+- A configuration remembers one demoted voter. After a second demotion, the first one was removed without a check.
 
-**Tests.** `node.TestRebuildPassesASideFileWithoutAnIntactCopy`, `node.TestLaggingVoterPassesASideFileWhoseIntactCopyIsUnreachable`,
-`node.TestRecoveredGroupGrowsOnlyWithIntactSideFiles`.
+Other code takes "caught up" as proof of an intact copy too, such as the end of a recovery. The old bug costs only availability, so I4 keeps no exception.
 
-**On four processes**, the new replica had no record after 45 s. Now it votes within 15 s and serves the later record, and `verify` counts its missing file.
-When the lost node returned, its copy repaired the three others, and it then left the group.
+**Test.** The expected failures in `internal/node/known_damage_test.go`.

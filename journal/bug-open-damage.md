@@ -6,7 +6,7 @@ A model reader of the history listed these. None gives a wrong answer. No code w
 |---|---|---|---|
 | Two adjacent frames after the checkpoint, other than the last two, lose the store. | A summary has one copy, in the next frame. | A copy in another file, kept until the checkpoint | `TestTwoAdjacentDamagedFramesLoseNoStore` |
 | Two altered bytes or a bad block in a table or the MANIFEST lose the store. So does damage to a WAL whose segments are gone. | Only [one byte](bug-flipped-index-bits.md) of a table or MANIFEST is corrected. | Parity or a second copy, also on a full disk | `TestTwoAlteredBytesOfTheManifestLoseNoStore` |
-| An inline record or a command without an intact copy stops a new replica until it is truncated. | A log cannot hold a hole. | [A new entry type](remaining-damage-faults.md#not-fixed-a-rebuild-past-an-applied-entry-without-an-intact-copy) | `TestRebuildPassesARecordWithoutAnIntactCopy` |
+| A record without an intact copy stops a new replica until it is truncated. | A log cannot hold a hole. | [A new entry type](remaining-damage-faults.md#not-fixed-a-rebuild-past-an-applied-entry-without-an-intact-copy) | `TestRebuildPassesARecordWithoutAnIntactCopy`, `TestRebuildPassesASideFileWithoutAnIntactCopy` |
 
 ## Why the first two lose the store
 
@@ -45,6 +45,3 @@ A follower took it only if the state from its snapshot already covered that inde
 So the replica counted as having a record that it lacks. To prevent that, the scrub, the repair, the salvage and the merge must each treat a substitute
 as damage, while the apply after a restart must pass it. The last three cases would remain: they need guessed totals, a state transfer that keeps the log,
 and an exception to I4. A mistake in any of these loses data or gives a wrong answer, whereas the stop does neither.
-
-The case of a side file [is fixed](bug-lost-side-file-stops-replicas.md), because its entry is intact. That fix does not extend to a damaged entry,
-whose totals, keys and commands are what is lost.

@@ -26,7 +26,26 @@ func TestRebuildPassesARecordWithoutAnIntactCopy(t *testing.T) {
 		if nextOffset := g.getSummary(learner).NextOffset; nextOffset < 3 {
 			violation = fmt.Errorf("the new replica ends at offset %d, so the intact record 2 has no third copy", nextOffset)
 		}
-		knownbug.ExpectFailure(t, "An inline record without an intact copy stops new replicas", violation)
+		knownbug.ExpectFailure(t, "A record without an intact copy stops new replicas", violation)
+	})
+}
+
+func TestRebuildPassesASideFileWithoutAnIntactCopy(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, data := createGroupWithPayload(c)
+		learner := c.nodes[2]
+		learner.replaceDisk()
+		for _, n := range c.nodes[:2] {
+			n.flipBit(data)
+		}
+		g.addLearner(learner)
+		time.Sleep(time.Minute)
+		var violation error
+		if nextOffset := g.getSummary(learner).NextOffset; nextOffset < 2 {
+			violation = fmt.Errorf("the new replica ends at offset %d, so the intact record 1 has no third copy", nextOffset)
+		}
+		knownbug.ExpectFailure(t, "A record without an intact copy stops new replicas", violation)
 	})
 }
 

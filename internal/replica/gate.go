@@ -13,7 +13,6 @@ import (
 // admitAppend passes Raft only the entries before the first such entry. It buffers none of
 // the others, because the payload may have been truncated or its only source may be down.
 // After the fetch, or after retryTicks, requestProbe makes the leader send them again.
-// lost_payload.go has the exception for a committed entry without an intact copy.
 
 const (
 	minRetryTicks = 2
@@ -50,7 +49,7 @@ func (gate *gateState) admitAppend(r *replica, fromStore uint64, m *Envelope) bo
 			return false // A rejection would make the leader resend the blocked entries.
 		}
 	}
-	count := r.countStorable(m.Entries[:r.prepareAppend(m)], m.Commit, gate.isQuorumWaiting(m))
+	count := r.countStorable(m.Entries[:r.prepareAppend(m)], gate.isQuorumWaiting(m))
 	if count == len(m.Entries) {
 		if m.Index+uint64(count) >= gate.blockedIndex {
 			gate.blockedIndex = 0
@@ -75,7 +74,7 @@ func (gate *gateState) isQuorumWaiting(m *Envelope) bool {
 }
 
 // countStorable returns the length of the prefix of entries that can be stored, and holds its payloads.
-func (r *replica) countStorable(entries []*logstore.RaftEntry, commit uint64, usesReserve bool) int {
+func (r *replica) countStorable(entries []*logstore.RaftEntry, usesReserve bool) int {
 	if len(entries) == 0 || r.set.Host.IsBacklogged() {
 		return 0
 	}
@@ -85,7 +84,7 @@ func (r *replica) countStorable(entries []*logstore.RaftEntry, commit uint64, us
 			continue
 		}
 		body := decodeBody(entry)
-		if (isFull && (len(body.Batches) > 0 || r.defersCommand(body.Command))) || (body.Payload != nil && !r.log.HoldPayload(body.Payload) && (entry.GetIndex() > commit || !r.holdLostPayload(body.Payload))) {
+		if (isFull && (len(body.Batches) > 0 || r.defersCommand(body.Command))) || (body.Payload != nil && !r.log.HoldPayload(body.Payload)) {
 			return count
 		}
 	}

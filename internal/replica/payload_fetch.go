@@ -30,10 +30,7 @@ type payloadFetch struct {
 	// commitCheckTick is when to ask whether the entry has committed, or 0.
 	commitCheckTick uint64
 	// leaderStore sent the entry.
-	leaderStore  uint64
-	failureCount int
-	// hasNoIntactCopy is the result of the last fetch (lost_payload.go).
-	hasNoIntactCopy bool
+	leaderStore uint64
 }
 
 // payloadFetches holds the payloads that refused entries wait for, until those entries are applied or truncated.
@@ -84,9 +81,6 @@ func (f *payloadFetches) startFetch(s *Set, group *pb.Descriptor, fetch *payload
 	// finishFetch distinguishes the requests for one payload by their manifest pointers.
 	fetch.manifest, fetch.isUrgent = fetch.manifest.CloneVT(), isUrgent
 	request := FetchRequest{GroupID: group.GroupId, Manifest: fetch.manifest, Sources: listSources(group, s.StoreID, fetch.leaderStore), Urgent: isUrgent}
-	if fetch.failureCount >= maxFetchFailureCount {
-		request.Sources = slices.DeleteFunc(request.Sources, func(storeID uint64) bool { return storeID != fetch.leaderStore && !s.Host.GetStore(storeID).Live })
-	}
 	if fetch.cancel == nil {
 		fetch.ctx, fetch.cancel = context.WithCancel(context.Background())
 		f.runningCount++
@@ -149,7 +143,7 @@ func listSources(group *pb.Descriptor, ownStore, leaderStore uint64) []uint64 {
 }
 
 // finishFetch reports whether an entry still waits for the payload of request.
-func (f *payloadFetches) finishFetch(log *logstore.Log, request FetchRequest, err error) (isAwaited bool) {
+func (f *payloadFetches) finishFetch(log *logstore.Log, request FetchRequest) (isAwaited bool) {
 	fetch := f.findFetch(request.Manifest)
 	if fetch == nil {
 		log.DiscardPayload(request.Manifest) // It may have finished just before it was cancelled.
@@ -157,7 +151,6 @@ func (f *payloadFetches) finishFetch(log *logstore.Log, request FetchRequest, er
 	}
 	if fetch.manifest == request.Manifest {
 		f.stopFetch(fetch)
-		fetch.recordResult(err)
 	}
 	return true
 }

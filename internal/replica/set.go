@@ -318,7 +318,7 @@ func (r *replica) hasMemberOn(storeID uint64) bool {
 // FinishFetch reports the end of a Host.Fetch.
 func (s *Set) FinishFetch(request FetchRequest, err error) {
 	s.runOnReplica(request.GroupID, func(r *replica) {
-		if r.gate.fetches.finishFetch(r.log, request, err) && err == nil && r.gate.blockedIndex != 0 {
+		if r.gate.fetches.finishFetch(r.log, request) && err == nil && r.gate.blockedIndex != 0 {
 			r.requestProbe()
 		}
 	})

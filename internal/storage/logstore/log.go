@@ -156,15 +156,7 @@ func (l *Log) addReference(entry *Entry, manifest *pb.Manifest) error {
 // HoldPayload reports whether the payload is synced on this node, and if so
 // keeps it until ReleasePayloads, so that an Append in between cannot fail (I4).
 func (l *Log) HoldPayload(manifest *pb.Manifest) bool {
-	return l.keepPin(l.store.config.Files.Acquire(l.groupID, manifest))
-}
-
-// HoldDamagedPayload is HoldPayload for a committed entry whose payload may be damaged or absent. It keeps manifest.
-func (l *Log) HoldDamagedPayload(manifest *pb.Manifest) bool {
-	return l.keepPin(l.store.config.Files.AcquireOrAddMissing(l.groupID, manifest))
-}
-
-func (l *Log) keepPin(payload *sidestore.Payload) bool {
+	payload := l.store.config.Files.Acquire(l.groupID, manifest)
 	if payload != nil {
 		l.held = append(l.held, payload)
 	}
