@@ -49,16 +49,27 @@ func (s *Service) runActions(ctx context.Context, actions []*metapb.Action) []*m
 	}
 	switch actions[0].Kind {
 	case metapb.Action_KIND_CREATE:
-		configs := make([]*pb.Descriptor, len(actions))
-		for i, action := range actions {
-			configs[i] = action.Config
-		}
-		return repeatResult(s.node.CreateReplicas(ctx, configs), len(actions))
+		return s.runCreations(ctx, actions)
 	case metapb.Action_KIND_CAMPAIGN:
 		return s.runCampaigns(ctx, actions)
 	default:
 		return mapConcurrently(actions, actionConcurrency, func(action *metapb.Action) *metapb.ActionResult { return s.runAction(ctx, action) })
 	}
+}
+
+func (s *Service) runCreations(ctx context.Context, actions []*metapb.Action) []*metapb.ActionResult {
+	configs := make([]*pb.Descriptor, len(actions))
+	for i, action := range actions {
+		configs[i] = action.Config
+	}
+	if err := s.node.CreateReplicas(ctx, configs); err != nil {
+		return repeatResult(err, len(actions))
+	}
+	return mapConcurrently(configs, actionConcurrency, func(config *pb.Descriptor) *metapb.ActionResult {
+		tombstone, err := s.node.GetTombstone(ctx, config.GroupId)
+		member := config.FindStore(s.node.StoreID())
+		return &metapb.ActionResult{IsRemoved: member != nil && member.ReplicaId <= tombstone, Error: api.AsError(err)}
+	})
 }
 
 // runCampaigns waits for the elections, so that a new group takes writes as

@@ -93,7 +93,7 @@ func (c *Controller) Complete(batch *Batch, results []*metapb.ActionResult, now 
 			c.observeReplica(s, result.Replica)
 		}
 		if g := c.groups[action.GroupId]; g != nil {
-			c.completeGroupAction(s, g, action, result.Error)
+			c.completeGroupAction(s, g, action, result)
 		}
 	}
 }
@@ -117,7 +117,8 @@ func (c *Controller) completeRemoval(s *store, action *metapb.Action, result *me
 	}
 }
 
-func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Action, failure *api.Error) {
+func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Action, result *metapb.ActionResult) {
+	failure := result.Error
 	switch action.Kind {
 	case metapb.Action_KIND_CREATE:
 		bit := g.getMemberBit(s.record.Id)
@@ -125,6 +126,9 @@ func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Acti
 		g.completeFounderCreation(s.record.Id, failure == nil)
 		if failure == nil {
 			g.holders |= bit
+		}
+		if result.IsRemoved {
+			g.removedFounders |= bit
 		}
 	case metapb.Action_KIND_CAMPAIGN:
 		// After a failed campaign the group elects a leader by timeout.

@@ -62,9 +62,9 @@ type group struct {
 	// nextTransferTime is the earliest time of the next leadership transfer for write load.
 	nextTransferTime time.Time
 
-	// Bits by member index, meaningful while config is the initial one.
-	holders, creating uint8
-	late              *lateFounders // usually nil
+	// Bits by member index, meaningful while config is the initial one. removedFounders marks the holders that have only a tombstone.
+	holders, creating, removedFounders uint8
+	late                               *lateFounders // usually nil
 	// unlistedHolderIDs holds the stores that have reported a replica, and are no members of config. It may be outdated.
 	unlistedHolderIDs []uint64
 	// predecessorIDs holds the groups that a recovery replaced with this one, the latest first.

@@ -51,6 +51,12 @@ func (g *group) completeFounderCreation(storeID uint64, isCreated bool) {
 	}
 }
 
+// isRemovedFounder reports whether the known configuration is the initial one, and storeID has removed its replica
+// of it. A later configuration then exists, but all of its replicas may be lost. It accepts a nil g.
+func (g *group) isRemovedFounder(storeID uint64) bool {
+	return g != nil && g.config.Index == catalog.InitialIndex && g.removedFounders&g.getMemberBit(storeID) != 0
+}
+
 // createLateFounders is as safe as a creation that was delayed in the network.
 func (c *Controller) createLateFounders(g *group) {
 	late := g.late

@@ -173,7 +173,9 @@ func (c *Controller) IsBeyondRepair(groupID uint64) bool {
 	voters := catalog.ListVoters(c.GetConfig(groupID))
 	remainingCount := 0
 	for _, storeID := range voters {
-		if c.getOrAddStore(storeID).record.State != api.NodeState_NODE_STATE_LOST {
+		// The voter that has replaced a removed founder may be on any store.
+		isReplacementLost := c.groups[groupID].isRemovedFounder(storeID) && c.haveAllStoresReported()
+		if c.getOrAddStore(storeID).record.State != api.NodeState_NODE_STATE_LOST && !isReplacementLost {
 			remainingCount++
 		}
 	}

@@ -66,16 +66,15 @@ func (c *Controller) CheckMissingVoters(config *pb.Descriptor, replicas map[uint
 	var undeclared []string
 	for _, storeID := range c.ListHolders(config) {
 		if _, hasAnswered := answering[storeID]; hasAnswered {
-			if replicas[storeID] == nil && config.Index == catalog.InitialIndex && catalog.IsVoter(config, storeID) && !c.isRetired(config.GroupId) {
+			isFounder := config.Index == catalog.InitialIndex && catalog.IsVoter(config, storeID)
+			if replicas[storeID] == nil && isFounder && !c.groups[config.GroupId].isRemovedFounder(storeID) && !c.isRetired(config.GroupId) {
 				return api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s has yet to create its replica of group %q", answering[storeID], config.Name)
 			}
 			continue
 		}
 		silentIDs = append(silentIDs, storeID)
-		// A store without an address has been absent since the recovery of the meta group, which declares the same.
-		if record := c.getOrAddStore(storeID).record; record.Address != "" &&
-			record.State != api.NodeState_NODE_STATE_LOST && record.State != api.NodeState_NODE_STATE_DECOMMISSIONED {
-			undeclared = append(undeclared, record.Address)
+		if s := c.getOrAddStore(storeID); !s.isDeclaredAbsent() {
+			undeclared = append(undeclared, s.record.Address)
 		}
 	}
 	if err := c.CheckStoresDown(silentIDs); err != nil || !needsDeclaration || len(undeclared) == 0 {
@@ -83,6 +82,22 @@ func (c *Controller) CheckMissingVoters(config *pb.Descriptor, replicas map[uint
 	}
 	return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "group %q may have records on nodes that do not answer and may still be running (%s): "+
 		"start them, or make sure that they are stopped for good and run 'sidelog node mark-lost ADDRESS' for each", config.Name, strings.Join(undeclared, ", "))
+}
+
+// isDeclaredAbsent reports whether the operator has given up the store.
+// One without an address has been absent since the recovery of the meta group, which declares the same.
+func (s *store) isDeclaredAbsent() bool {
+	return s.record.Address == "" || s.record.State == api.NodeState_NODE_STATE_LOST || s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONED
+}
+
+// haveAllStoresReported reports whether only stores that the operator has given up can hold a replica that the controller has not seen.
+func (t *storeTable) haveAllStoresReported() bool {
+	for _, s := range t.stores {
+		if !s.live && !s.isDeclaredAbsent() {
+			return false
+		}
+	}
+	return t.checkAllLivenessKnown() == nil
 }
 
 // ListEmptiestStores returns the stores other than excludedID that can take a replica, by descending free space.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -141,4 +142,25 @@ func TestRecoveredGroupGrowsAfterDelayedActionResult(t *testing.T) {
 	require.EqualValues(t, 1, f.GetLeader(config.GroupId))
 	reportSummary(buildSummary(6, 0))
 	require.Zero(t, f.GetLeader(config.GroupId), "a report of the same term ends the leadership")
+}
+
+func TestRecoveryAndDeletionDoNotWaitForARemovedFounder(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		f := newRecoveryFixture(catalog.NewMetaDescriptor(1, 1))
+		config := catalog.NewDescriptor(5, "g", []uint64{1, 2, 4})
+		replicas := map[uint64]*pb.ReplicaSummary{1: {Group: config, ReplicaId: 1}}
+		f.Rebuild(map[uint64]map[uint64]*pb.ReplicaSummary{config.GroupId: replicas}, nil, map[uint64]error{4: io.EOF})
+		f.SuspectStores([]uint64{4})
+		creation := &Batch{StoreID: 2, Actions: []*metapb.Action{{Kind: metapb.Action_KIND_CREATE, GroupId: config.GroupId, Config: config}}}
+		f.Complete(creation, []*metapb.ActionResult{{IsRemoved: isRemoved}}, f.now)
+
+		if err := f.CheckMissingVoters(config, replicas, map[uint64]string{1: "b", 2: "c"}, true); isRemoved {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "has yet to create")
+		}
+		require.Equal(t, isRemoved, f.IsBeyondRepair(config.GroupId))
+		f.SuspectStores([]uint64{3})
+		require.False(t, f.IsBeyondRepair(config.GroupId), "store 3 may hold a voter of a later configuration")
+	}
 }

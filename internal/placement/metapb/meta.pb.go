@@ -1573,7 +1573,9 @@ type ActionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *api.Error             `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// The replica after the action. Absent after KIND_CREATE and KIND_REMOVE.
-	Replica       *pb.ReplicaSummary `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	Replica *pb.ReplicaSummary `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	// After KIND_CREATE: the store has removed that replica, and never creates it again.
+	IsRemoved     bool `protobuf:"varint,3,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1620,6 +1622,13 @@ func (x *ActionResult) GetReplica() *pb.ReplicaSummary {
 		return x.Replica
 	}
 	return nil
+}
+
+func (x *ActionResult) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
 }
 
 type RunActionsRequest struct {
@@ -3017,10 +3026,12 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x11KIND_MARK_DELETED\x10\x06\x12\x0e\n" +
 	"\n" +
 	"KIND_CHECK\x10\a\x12\x1c\n" +
-	"\x18KIND_SUPERSEDE_DELETIONS\x10\b\"s\n" +
+	"\x18KIND_SUPERSEDE_DELETIONS\x10\b\"\x92\x01\n" +
 	"\fActionResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\x12:\n" +
-	"\areplica\x18\x02 \x01(\v2 .sidelog.internal.ReplicaSummaryR\areplica\"\x92\x02\n" +
+	"\areplica\x18\x02 \x01(\v2 .sidelog.internal.ReplicaSummaryR\areplica\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\x03 \x01(\bR\tisRemoved\"\x92\x02\n" +
 	"\x11RunActionsRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x122\n" +
 	"\aactions\x18\x02 \x03(\v2\x18.sidelog.internal.ActionR\aactions\x12P\n" +

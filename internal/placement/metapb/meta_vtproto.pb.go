@@ -570,6 +570,7 @@ func (m *ActionResult) CloneVT() *ActionResult {
 	}
 	r := new(ActionResult)
 	r.Replica = m.Replica.CloneVT()
+	r.IsRemoved = m.IsRemoved
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Error }); ok {
 			r.Error = vtpb.CloneVT()
@@ -1977,6 +1978,9 @@ func (this *ActionResult) EqualVT(that *ActionResult) bool {
 		return false
 	}
 	if !this.Replica.EqualVT(that.Replica) {
+		return false
+	}
+	if this.IsRemoved != that.IsRemoved {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4259,6 +4263,16 @@ func (m *ActionResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRemoved {
+		i--
+		if m.IsRemoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Replica != nil {
 		size, err := m.Replica.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6214,6 +6228,9 @@ func (m *ActionResult) SizeVT() (n int) {
 	if m.Replica != nil {
 		l = m.Replica.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRemoved {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10970,6 +10987,26 @@ func (m *ActionResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18088,6 +18125,26 @@ func (m *ActionResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemoved = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
