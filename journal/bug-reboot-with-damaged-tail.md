@@ -22,6 +22,6 @@ All three disks hold the same bytes in both runs, so every rule acts alike in th
 Only waiting gives no wrong answer. Syncing the leader's commit index before each acknowledgement would separate the runs unless A is rolled back too, but adds a second
 sequential commit to every append; it was not built. `--stamp-dir` already stores that evidence.
 
-**Ways out.** Remove `"is_copy"` from `store.json` on B and C, or run `recover group`.
+**Ways out.** Remove `"is_copy"` from `store.json` on B and C, or run `recover group` with `--before-offset`.
 
 **Test.** Expected to fail: `node.TestRebootedGroupElectsWithoutTheOnlyCopyOfItsLastSideFile`. It also checks the first way out.

@@ -56,6 +56,7 @@ func (n *Node) startDirectoryTasks() {
 		n.background.Go(n.closeSalvageOnStop)
 	}
 	n.runPeriodically("save of the sync position", 2*replica.TickInterval, n.newPositionSaver())
+	n.runPeriodically("copy of the peers' addresses", 2*replica.TickInterval, n.newAddressCopier())
 	n.runPeriodically("check of the data directory", directoryCheckInterval, func() error {
 		if err := n.directory.Check(); err != nil {
 			n.fail(err)

@@ -189,6 +189,7 @@ func (n *Node) openStores() (contents *logstore.Contents, err error) {
 	if err := errors.Join(n.settings.load(n.store), n.revocations.load(n.store)); err != nil {
 		return nil, err
 	}
+	n.loadAddressCopy()
 	n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())
 	n.files.FinishStart()
 	return n.store.Recover()

@@ -146,6 +146,14 @@ func (s *Service) tryJoin(ctx context.Context) error {
 	if member == nil {
 		return err
 	}
+	// A member that knew only one node would take the others for lost in RecoverMeta.
+	details, err := s.probe(ctx, member.Address, &metapb.ProbeRequest{IsRecovery: true})
+	if err != nil {
+		return fmt.Errorf("get the addresses that node %s knows: %w", member.Address, api.AsError(err))
+	} else if details.ClusterId != member.ClusterId {
+		return fmt.Errorf("node %s belongs to cluster %016x, expected %016x", member.Address, details.ClusterId, member.ClusterId)
+	}
+	member.KnownAddresses = details.KnownAddresses
 	return s.adoptCluster(ctx, member)
 }
 
@@ -163,7 +171,7 @@ func (s *Service) adoptCluster(ctx context.Context, member *metapb.Identity) err
 	} else if clusterID != 0 {
 		return api.Refusedf(api.Code_CODE_CONFLICT, "node %s belongs to cluster %016x, not %016x", s.config.Address, clusterID, member.ClusterId)
 	}
-	if err := s.addMissingAddresses(member.FounderAddresses, map[uint64]string{member.StoreId: member.Address}); err != nil {
+	if err := s.addMissingAddresses(member.KnownAddresses, member.FounderAddresses, map[uint64]string{member.StoreId: member.Address}); err != nil {
 		return err
 	}
 	// Once it has a cluster ID, this node forwards its callers' requests with its own certificate.

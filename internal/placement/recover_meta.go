@@ -184,7 +184,22 @@ func (v survey) checkMajorityLost() error {
 	maps.DeleteFunc(replicas, func(_ uint64, replica *pb.ReplicaSummary) bool {
 		return catalog.GetGeneration(replica.ReplicaId) < generation
 	})
-	return checkMajorityLost(catalog.MetaGroupName, replicas)
+	return cmp.Or(checkMajorityLost(catalog.MetaGroupName, replicas), v.checkPeersKnown())
+}
+
+// checkPeersKnown fails if the nodes have forgotten where the meta group was: none has a replica of it, or knows a store
+// besides those that answer. It may then be running elsewhere, unless the operator has named the cluster in a current --join.
+func (v survey) checkPeersKnown() error {
+	if len(v.nodes) > 1 && len(v.unreachable) == 0 {
+		return nil
+	}
+	for _, node := range v.nodes {
+		if node.MetaReplica != nil || slices.ContainsFunc(slices.Collect(maps.Keys(node.KnownAddresses)), func(storeID uint64) bool { return v.nodes[storeID] == nil }) {
+			return nil
+		}
+	}
+	return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the reachable nodes (%d) have lost their peers' addresses, so the meta group may still be running: "+
+		"send the command to another node, or restart this one with a --join that names all running nodes, at least two, and no others", len(v.nodes))
 }
 
 // chooseGeneration returns a generation above latest that a recovery on other stores is unlikely to choose. If both know the same stores,

@@ -76,7 +76,7 @@ func (d *Directory) UpdateRecord(update func(*Record)) error {
 	if err != nil {
 		return err
 	}
-	if err := disk.RetryWithBallast(d.fs, d.path, func() error { return d.writeRecordFile(data) }); err != nil {
+	if err := disk.RetryWithBallast(d.fs, d.path, func() error { return d.replaceFile(RecordFileName, data) }); err != nil {
 		return fmt.Errorf("write %s: %w", RecordFileName, err)
 	}
 	d.record.Store(&updated)
@@ -93,8 +93,8 @@ func (d *Directory) replaceRecord(updated Record) error {
 	return nil
 }
 
-func (d *Directory) writeRecordFile(data []byte) error {
-	temporaryPath := d.Join(RecordFileName + ".tmp")
+func (d *Directory) replaceFile(name string, data []byte) error {
+	temporaryPath := d.Join(name + ".tmp")
 	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func (d *Directory) writeRecordFile(data []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := d.fs.Rename(temporaryPath, d.Join(RecordFileName)); err != nil {
+	if err := d.fs.Rename(temporaryPath, d.Join(name)); err != nil {
 		return err
 	}
 	return localfile.SyncDirectoryFS(d.fs, d.path)

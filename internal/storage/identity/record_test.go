@@ -25,7 +25,7 @@ func createRecordFile(t *testing.T) (*Directory, []byte) {
 }
 
 func reopenWithRecord(t *testing.T, d *Directory, data []byte) (*Record, error) {
-	require.NoError(t, d.writeRecordFile(slices.Clone(data)))
+	require.NoError(t, d.replaceFile(RecordFileName, slices.Clone(data)))
 	reopened, err := Open(vfs.Root(d.fs), d.path, "")
 	if err != nil {
 		return nil, err

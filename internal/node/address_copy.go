@@ -1,0 +1,44 @@
+package node
+
+import (
+	"maps"
+	"time"
+
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/disk"
+)
+
+// This file copies the peers' addresses out of the main store. Without them, the store that replaces
+// a lost one could not tell whether the cluster's other nodes are running, because --join may be outdated.
+
+// addressCopyRetryDelay follows a failed write of the copy.
+const addressCopyRetryDelay = 10 * time.Second
+
+// loadAddressCopy adds the addresses that the main store lacks. It must follow settings.load.
+func (n *Node) loadAddressCopy() {
+	if addresses, err := n.directory.LoadAddresses(); err != nil {
+		n.config.Logger.Warn("ignoring the copy of the peers' addresses", "error", err)
+	} else if addresses != nil {
+		maps.Copy(addresses, n.ListAddresses())
+		n.addresses.Store(&addresses)
+	}
+}
+
+// newAddressCopier returns a step that saves the addresses once, and then after each change.
+func (n *Node) newAddressCopier() func() error {
+	var saved *map[uint64]string
+	var retryTime time.Time
+	return func() error {
+		current := n.addresses.Load()
+		// With a low reserve, the former copy stays (I15).
+		if current == saved || time.Now().Before(retryTime) || n.GetRequiredVersion() < pb.ClusterVersion4 || n.ClusterID() == 0 || n.files.GetSpaceLevel() >= disk.SpaceReserveLow {
+			return nil
+		}
+		if err := n.directory.SaveAddresses(*current); err != nil {
+			retryTime = time.Now().Add(addressCopyRetryDelay)
+			return err
+		}
+		saved = current
+		return nil
+	}
+}
