@@ -95,6 +95,11 @@ func TestGroupWhoseNameWasTakenReturnsUnderAnotherName(t *testing.T) {
 	sh.withInput("renamed").run("append", displacedName)
 	require.Equal(t, "former\nrenamed\n", sh.run("read", displacedName))
 	sh.waitForVerify()
+	require.Equal(t, displacedName, getReplicaStatus(t, returning[0].Address, displacedName).GetGroup())
+	backupDirectory := t.TempDir()
+	sh.run("backup", backupDirectory)
+	sh.run("restore", backupDirectory, displacedName, "--as", "copy")
+	require.Equal(t, "former\nrenamed\n", sh.run("read", "copy"))
 
 	// The nodes remember the loss of the name without the meta group.
 	devtest.KillNodes(t, cluster.Nodes...)

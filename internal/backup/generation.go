@@ -149,13 +149,30 @@ func (d *Directory) readGeneration(number uint64) (*backuppb.Generation, error) 
 	if generation.Number != number {
 		return nil, fmt.Errorf("%s holds generation %d, expected %d", path, generation.Number, number)
 	}
-	for index, saved := range generation.Groups {
-		name := saved.Status.GetGroup()
-		if api.ValidateName("group", name) != nil || (index > 0 && name <= generation.Groups[index-1].Status.Group) {
-			return nil, fmt.Errorf("%s is damaged: the name %.140q of group %d is invalid or out of order", path, name, index)
-		}
+	renameDisplacedCopies(generation.Groups)
+	if err := checkCopyNames(generation.Groups); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	return generation, nil
+}
+
+// renameDisplacedCopies repairs a manifest of an earlier release, which has a displaced group's former name at the position of its listed one.
+func renameDisplacedCopies(copies []*backuppb.GroupCopy) {
+	for index := 1; index < len(copies); index++ {
+		if status := copies[index].Status; status != nil && status.Group <= copies[index-1].Status.GetGroup() {
+			status.Group = (&pb.Descriptor{Name: status.Group, GroupId: status.GroupId}).GetDisplacedName()
+		}
+	}
+}
+
+func checkCopyNames(copies []*backuppb.GroupCopy) error {
+	for index, saved := range copies {
+		name := saved.Status.GetGroup()
+		if api.ValidateName("group", name) != nil || (index > 0 && name <= copies[index-1].Status.Group) {
+			return fmt.Errorf("the name %.140q of group %d is invalid or out of order", name, index)
+		}
+	}
+	return nil
 }
 
 // writeGeneration is the commit point of a run. The group directories must be synced.
@@ -163,7 +180,7 @@ func (d *Directory) writeGeneration(generation *backuppb.Generation) error {
 	// readGeneration would refuse the fields of a cluster that runs a later release.
 	pb.DiscardUnknownFields(generation)
 	body, err := generation.MarshalVT()
-	if err != nil {
+	if err := errors.Join(err, checkCopyNames(generation.Groups)); err != nil {
 		return err
 	}
 	if err := d.syncDirectory(d.joinPath(dataDirectory)); err != nil {

@@ -149,7 +149,8 @@ func (s *groupSaver) saveKeys(ctx context.Context, saved *backuppb.GroupCopy, pa
 			pending.Keys, afterSequence = append(pending.Keys, key), key.Sequence
 		}
 		if saved.Status, saved.OriginalGroupId = page.Status, page.OriginalGroupId; saved.Status != nil {
-			s.lastKeyPage = page
+			// A node of an earlier release returns the former name of a displaced group.
+			s.lastKeyPage, saved.Status.Group = page, s.group.Name()
 			saveIdentity(page)
 			break
 		}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/milvale/sidelog/api"
@@ -121,7 +122,8 @@ func (n *Node) makeGroupStatus(view *replica.View, err error) (*api.GroupStatus,
 		return nil, err
 	}
 	status := &api.GroupStatus{
-		Group: view.Descriptor.Name, GroupId: view.Descriptor.GroupId, FirstOffset: view.FirstOffset, NextOffset: getNextOffset(view),
+		Group:   cmp.Or(n.registry.displaced.getName(view.Descriptor.GroupId), view.Descriptor.Name),
+		GroupId: view.Descriptor.GroupId, FirstOffset: view.FirstOffset, NextOffset: getNextOffset(view),
 		Leader: n.GetAddress(view.LeaderStore), Term: view.Term,
 		LogSizeBytes: view.Size.TotalBytes(), InlineBytes: view.Size.InlineBytes, SideBytes: view.Size.SideBytes, SideFileCount: view.Size.SideFileCount,
 		UncommittedLogSizeBytes: view.UncommittedSize.TotalBytes(), UncommittedInlineBytes: view.UncommittedSize.InlineBytes,
