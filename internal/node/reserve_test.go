@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -99,5 +100,41 @@ func TestFullFollowerTruncatesAfterManyFences(t *testing.T) {
 			summary, err := follower.GetReplica(t.Context(), g.id)
 			return err == nil && summary.FirstOffset == 1 && follower.writer.GetQueuedBytes() == 0
 		})
+	}, withTinyReserve)
+}
+
+func TestFullFollowerStoresDeferredCommandsOnceTheQuorumNeedsIt(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroup(), c.nodes[2]
+		g.appendRecords(generateData(1, 1000))
+		g.requireRecordsOnAll(0, generateData(1, 1000))
+		follower.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+		defer follower.setFaults(faultfs.Faults{})
+		require.NoError(t, g.repeatFence(1500))
+		require.Equal(t, disk.SpaceReserveLow, follower.files.GetSpaceLevel())
+		c.nodes[1].stop()
+		require.NoError(t, g.executeAtLeader(&api.CommandRequest{Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{BeforeOffset: 1}}}))
+	}, withTinyReserve)
+}
+
+func TestLeaderWithALowReserveHandsOverToAFollowerThatRefusesWrites(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		leader := g.getLeader()
+		for freeBytes := int64(1 << 20); leader.files.GetSpaceLevel() < disk.SpaceWritesRefused; freeBytes = freeBytes * 7 / 8 {
+			for _, n := range c.nodes {
+				n.setFaults(faultfs.Faults{FreeBytes: new(freeBytes)})
+			}
+			time.Sleep(2 * time.Second)
+		}
+		leader = g.getLeader()
+		leader.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+		defer leader.setFaults(faultfs.Faults{})
+		for leader.files.GetSpaceLevel() < disk.SpaceReserveLow {
+			require.NoError(t, g.repeatFence(1))
+		}
+		require.NoError(t, g.repeatFence(10))
 	}, withTinyReserve)
 }

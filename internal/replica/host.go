@@ -110,6 +110,7 @@ const (
 	priorityDead leaderPriority = iota
 	priorityStalled
 	priorityDraining
+	priorityReserveLow
 	priorityWritesRefused
 	priorityImportsRefused
 	priorityDegraded
@@ -124,6 +125,8 @@ func (s StoreStatus) getLeaderPriority() leaderPriority {
 		return priorityStalled
 	case s.Draining:
 		return priorityDraining
+	case s.Space >= disk.SpaceReserveLow:
+		return priorityReserveLow
 	case s.Space >= disk.SpaceWritesRefused:
 		return priorityWritesRefused
 	case s.Space == disk.SpaceImportsRefused:

@@ -14,11 +14,7 @@ func (s *sequencer) checkReserve(command *pb.Command) *api.Error {
 	if s.log.GroupID() == MetaGroupID || s.mayUseReserve(command) {
 		return nil
 	}
-	level := disk.SpaceReserveLow
-	if s.set.Host.GetStore(s.set.StoreID).Space >= level {
-		level = disk.SpaceWritesRefused // Only a store below this level takes the leadership.
-	}
-	return s.checkSpace(level, priorityImportsRefused)
+	return s.checkSpace(disk.SpaceReserveLow, priorityWritesRefused)
 }
 
 // mayUseReserve reports whether command can lead to a truncation, or cannot be repeated.
@@ -63,7 +59,12 @@ func (s *sequencer) freesConsumedRecords(moved *api.Cursor) bool {
 }
 
 // defersCommand reports whether this follower stores command only once its quorum waits for it.
+// Without a quorum of other stores, every later entry waits for this one, even if it has committed.
 func (r *replica) defersCommand(command *pb.Command) bool {
 	return (command.GetFence() != nil || command.GetSetCursor() != nil || command.GetSettingChange() != nil) &&
-		r.log.GroupID() != MetaGroupID && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceReserveLow
+		r.log.GroupID() != MetaGroupID && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceReserveLow &&
+		r.members.hasQuorum(func(storeID uint64) bool {
+			store := r.set.Host.GetStore(storeID)
+			return store.Live && !store.Stalled && store.Space < disk.SpaceReserveLow
+		})
 }

@@ -64,7 +64,7 @@ func (r *replica) updateTotals() {
 // It lists those groups, and the formerly led ones whose entries are undecided.
 func (s *Set) TransferLeadershipPage(listing *Listing[uint64]) (isComplete bool) {
 	return listing.addPage(s, func(r *replica) (uint64, bool) {
-		return r.log.GroupID(), (r.leader != nil && r.transferLeadershipIfDegraded(priorityWritesRefused)) || (r.leader == nil && len(r.proposed) > 0)
+		return r.log.GroupID(), (r.leader != nil && r.transferLeadershipIfDegraded(priorityReserveLow)) || (r.leader == nil && len(r.proposed) > 0)
 	})
 }
 
