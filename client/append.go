@@ -97,6 +97,8 @@ func (s *appendSettings) isPlain() bool {
 	return s.key == "" && s.expectedOffset == nil && s.snapshotCoversBefore == nil && s.digest == nil && s.jobID == "" && s.restoredTimeUnixMs == nil
 }
 
+func (s *appendSettings) isKeyed() bool { return s.key != "" || s.importFile != nil }
+
 // fillOptions sets every field of options except the producer.
 func (s *appendSettings) fillOptions(options *api.AppendOptions) {
 	options.IdempotencyKey, options.Epoch = s.key, s.epoch
@@ -270,5 +272,8 @@ func (w *waiter) wait() (AppendResult, error) {
 func (g *Group) newAppendResult(response *api.AppendResponse, hasKey bool) AppendResult {
 	storeMax(&g.term, response.Term)
 	storeMax(&g.nextOffset, response.Offset+1)
+	if !response.Duplicate {
+		g.markOffsetRecent()
+	}
 	return AppendResult{Offset: response.Offset, Index: response.Index, Term: response.Term, Duplicate: response.Duplicate && hasKey && !response.OwnAttempt}
 }

@@ -35,6 +35,8 @@ type Group struct {
 	// term and nextOffset are the highest values seen in any response.
 	term       atomic.Uint64
 	nextOffset atomic.Uint64
+	// offsetExpiryTime is when nextOffset stops being recent, in nanoseconds since clockOrigin.
+	offsetExpiryTime atomic.Int64
 
 	lastProbe    atomic.Pointer[probeResult]
 	isProbing    atomic.Bool

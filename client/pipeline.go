@@ -53,6 +53,8 @@ type pipeline struct {
 	stream      *appendStream
 	isScheduled bool
 	isUploading bool
+	// isRefreshingOffset is set while startOffsetRefresh has a request running.
+	isRefreshingOffset bool
 	// needsRewind is set while a failed batch waits for the other attempts to end.
 	needsRewind bool
 	// splitSequence, if nonzero, is the batch to split at that rewind.
@@ -169,7 +171,10 @@ func (p *pipeline) remove(b *batch) {
 }
 
 // canSend reports whether p.unsent may be sent now.
-func (p *pipeline) canSend() bool {
+func (p *pipeline) canSend() bool { return p.isUnsentDue() && !p.needsOffset(p.unsent) }
+
+// isUnsentDue is canSend without the need for a recent offset.
+func (p *pipeline) isUnsentDue() bool {
 	b := p.unsent
 	if b == nil || b.isSkipped || b.uploadData != nil || p.needsRewind || p.isUploading || !p.retryTime.IsZero() {
 		return false
@@ -214,6 +219,11 @@ func (p *pipeline) schedule() {
 		}
 		p.isScheduled = true
 		p.stream.enqueue(p)
+	case !p.isScheduled && !p.isRefreshingOffset && p.isUnsentDue() && p.needsOffset(p.unsent):
+		if p.inFlightCount == 0 {
+			p.target = p.router.chooseNode() // An expired call names it.
+		}
+		p.startOffsetRefresh()
 	}
 }
 

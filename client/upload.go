@@ -91,6 +91,11 @@ func (u *upload) run(ctx context.Context) (AppendResult, error) {
 	if err := u.settings.validate(); err != nil {
 		return AppendResult{}, err
 	}
+	if !u.settings.isKeyed() && !u.group.hasRecentOffset() {
+		if err := u.group.refreshOffset(ctx, &u.leaderRouter); err != nil {
+			return AppendResult{}, err
+		}
+	}
 	// With a key, the producer only tells this call's earlier attempt from another call's.
 	if u.header.Options.Producer == nil {
 		u.header.Options.Producer = u.group.uploadProducers.acquire()
@@ -107,13 +112,11 @@ func (u *upload) run(ctx context.Context) (AppendResult, error) {
 	if err != nil {
 		return AppendResult{}, err
 	}
-	return u.group.newAppendResult(response, u.isKeyed()), nil
+	return u.group.newAppendResult(response, u.settings.isKeyed()), nil
 }
 
-func (u *upload) isKeyed() bool { return u.settings.key != "" || u.settings.importFile != nil }
-
 // canRenewProducer reports whether no attempt can be in the log, or the key would find it.
-func (u *upload) canRenewProducer() bool { return !u.isUnknown || u.isKeyed() }
+func (u *upload) canRenewProducer() bool { return !u.isUnknown || u.settings.isKeyed() }
 
 // recordFailure implements router.
 func (u *upload) recordFailure(target *node, failure *api.Error, failingFor time.Duration) *api.Error {
