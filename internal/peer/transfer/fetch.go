@@ -170,7 +170,8 @@ func (s *Service) downloadChunk(ctx context.Context, conn net.Conn, manifest *pb
 	if err != nil {
 		return err
 	}
-	return s.storeChunk(ctx, conn, header, owner, manifest)
+	// While another source is untried, a slow one is replaced.
+	return s.storeChunk(ctx, conn, header, owner, manifest, timeout == peerTimeout)
 }
 
 // serveFetch is the source's side of a fetch.

@@ -87,7 +87,7 @@ func (s *Service) receiveChunks(ctx context.Context, conn net.Conn, owner *claim
 		if err != nil || message.Kind == pb.BulkMessage_KIND_END {
 			return message.GetManifest(), err
 		}
-		if err := s.storeChunk(ctx, conn, message, owner, nil); err != nil {
+		if err := s.storeChunk(ctx, conn, message, owner, nil, false); err != nil {
 			return nil, err
 		}
 	}

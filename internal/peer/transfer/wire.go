@@ -141,7 +141,7 @@ func (s *Service) sendPayload(ctx context.Context, store uint64, conn net.Conn, 
 	}
 	payload.MarkRevocable()
 	return payload.ReadChunks(ctx, pool, firstIndex, len(payload.Manifest().ChunkChecksums), class,
-		func(_ int, chunk *sidestore.Chunk) error { return sendChunk(conn, chunk) })
+		func(_ int, chunk *sidestore.Chunk) error { return sendChunk(&progressConn{Conn: conn}, chunk) })
 }
 
 // localError marks a failure of this node, which no other source can avoid.
@@ -150,8 +150,8 @@ type localError struct{ error }
 func (e localError) Unwrap() error { return e.error }
 
 // storeChunk receives the chunk that header announces, and queues it for the disk.
-// If manifest is not nil, the chunk must match it.
-func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.BulkMessage, owner *claim, manifest *pb.Manifest) (err error) {
+// If manifest is not nil, the chunk must match it. Without extendsDeadline, all of it must arrive within peerTimeout.
+func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.BulkMessage, owner *claim, manifest *pb.Manifest, extendsDeadline bool) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
 	defer cancel()
 	owner.isReceiving.Store(true)
@@ -166,6 +166,9 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 		}
 	}()
 	transport.SetClass(conn, owner.getClass())
+	if extendsDeadline {
+		conn = &progressConn{Conn: conn}
+	}
 	chunk, err := s.receiveChunk(ctx, conn, header)
 	if err != nil {
 		return err
