@@ -51,6 +51,8 @@ type merger struct {
 	snapshot *api.Snapshot
 	// unappliedKeyCount counts the key records of the kept entries after State.
 	unappliedKeyCount uint64
+	// laterSettings holds the last command for each result of getSettingName.
+	laterSettings map[string]laterSetting
 }
 
 var errEndOfLog = errors.New("the log has reached before_offset")
@@ -59,7 +61,7 @@ var errEndOfLog = errors.New("the log has reached before_offset")
 // truncated, and those after the last one are dropped. Each other lost record becomes a
 // placeholder, which is empty and has api.LostRecordMetadata, so that later records keep their offsets.
 func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRequest, sink Sink) (Result, error) {
-	m := &merger{request: request, log: log, sink: sink, commitIndex: log.CommitIndex}
+	m := &merger{request: request, log: log, sink: sink, commitIndex: log.CommitIndex, laterSettings: map[string]laterSetting{}}
 	if log.FindLaterTermIndex() == 0 {
 		m.commitIndex = max(m.commitIndex, log.State.GetIndex())
 	}
@@ -70,16 +72,27 @@ func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRe
 		return Result{}, err
 	}
 	var omitted *api.OffsetRange
+	isCut := false
 	err = s.visitEntries(ctx, log, func(entry *logstore.Entry, isVerified bool) error {
 		if !isVerified && hasConflict {
-			omitted = extendRange(omitted, computePreviousPosition(entry).NextOffset, entry.NextOffset)
+			if !isCut {
+				omitted = extendRange(omitted, computePreviousPosition(entry).NextOffset, entry.NextOffset)
+			}
 			return nil // Any of them may be an overwritten one, so all count as lost.
 		}
-		return m.addEntry(ctx, entry, isVerified)
+		if !isCut {
+			if err := m.addEntry(ctx, entry, isVerified); !errors.Is(err, errEndOfLog) {
+				return err
+			}
+			isCut = true
+		}
+		m.observeLaterSetting(entry, isVerified)
+		return nil
 	})
-	if err != nil && !errors.Is(err, errEndOfLog) {
+	if err != nil {
 		return Result{}, err
 	}
+	m.reportUnverifiedSettings()
 	if err := m.checkVerified(omitted); err != nil {
 		return Result{}, err
 	}
@@ -91,6 +104,9 @@ func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRe
 		m.setBase(base)
 	}
 	m.finishState()
+	if err := m.appendLaterSettings(); err != nil {
+		return Result{}, err
+	}
 	err = m.mergeKeys(ctx, s, hasConflict)
 	return m.Result, err
 }
