@@ -75,3 +75,13 @@ func (c *Controller) mayHoldNeededCopies(s *store) bool {
 	}
 	return false
 }
+
+// mayHoldLastCopy reports whether a recovery may need the replica on s that the group has removed. The voters
+// that replaced it may have been lost while s was away, unless their leader has reported since s returned (I13).
+func (c *Controller) mayHoldLastCopy(s *store, groupID uint64) bool {
+	g := c.groups[groupID]
+	if g == nil || g.isRetired || groupID == catalog.MetaGroupID {
+		return false
+	}
+	return !c.isLive(g.observed.leader) || c.stores[g.observed.leader].lastReport.Before(s.sessionTime)
+}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,4 +36,31 @@ func TestRepairLeavesAZoneWhoseLastNodeCannotHoldTheReplica(t *testing.T) {
 	s.setUp(dead, false)
 	s.run(2 * simulatedDeadAfter)
 	require.Len(t, s.listLiveVoters(group), 3)
+}
+
+// I13: the first delay is too short for the controller to notice the loss of the voters.
+func TestRemovedReplicaStaysUntilItsGroupHasALeader(t *testing.T) {
+	for _, delay := range []time.Duration{0, 2 * livenessTimeout} {
+		s := newSimulation(t, 1, 7)
+		groupID := s.createGroups(1)[0]
+		s.run(10 * time.Second)
+		removed := s.nodesByID[s.groups[groupID].config.Members[0].StoreId]
+		s.setUp(removed, false)
+		s.run(2 * simulatedDeadAfter)
+		config := s.groups[groupID].config
+		require.Nil(t, config.FindStore(removed.status.StoreId))
+		for _, member := range config.Members {
+			s.setUp(s.nodesByID[member.StoreId], false)
+		}
+		s.run(delay)
+		s.setUp(removed, true)
+		s.run(10 * time.Second)
+		require.Contains(t, removed.replicas, groupID)
+		require.Contains(t, s.controller.ListHolders(config), removed.status.StoreId)
+		for _, member := range config.Members {
+			s.setUp(s.nodesByID[member.StoreId], true)
+		}
+		s.run(10 * time.Second)
+		require.NotContains(t, removed.replicas, groupID)
+	}
 }

@@ -66,6 +66,9 @@ func (c *Controller) updateReplacedLog(successor *group, groupID uint64, logs ..
 
 // buildRemoval returns the next step in the removal of the group's replica from s, or nil if that must wait.
 func (c *Controller) buildRemoval(s *store, groupID uint64) *metapb.Action {
+	if c.mayHoldLastCopy(s, groupID) {
+		return nil
+	}
 	action := &metapb.Action{Kind: metapb.Action_KIND_REMOVE, GroupId: groupID, ReplicaId: s.removals[groupID]}
 	action.KeepsLog = c.isRetired(groupID) || c.predecessors[groupID].isNeededOn(s)
 	if log := c.findReplacedLog(groupID); log != nil {
@@ -113,13 +116,13 @@ func hasOtherRecords(replica *pb.ReplicaSummary, log *metapb.ReplacedLog) bool {
 }
 
 // listGroupsOfUnreadStore lists the replaced groups of the lost store formerID, whose files s keeps, unless their recovery
-// has read those. Only a recovery can tell which records they hold. The recorded configuration may lack the group's last members,
-// so it returns the other replaced groups, for the node to look up. presence is metapb.ReportRequest.FormerGroupPresence.
+// has read those. Only a recovery can tell which records they hold. The recorded configuration may lack the group's last members, and list some
+// that have destroyed their replicas, so it returns the other replaced groups, for the node to look up. presence is metapb.ReportRequest.FormerGroupPresence.
 func (c *Controller) listGroupsOfUnreadStore(formerID uint64, s *store, presence map[uint64]bool) (unreadIDs []uint64) {
 	for _, groupID := range slices.Sorted(maps.Keys(c.successors)) {
 		switch log := c.findReplacedLog(groupID); {
 		case log == nil || slices.Contains(log.MergedStoreIds, formerID) || slices.Contains(log.MergedStoreIds, s.record.Id):
-		case presence[groupID] || catalog.FindMember(log.Config, formerID) != nil:
+		case presence[groupID]:
 			c.listReplacedGroup(log.Config)
 		default:
 			unreadIDs = append(unreadIDs, groupID)

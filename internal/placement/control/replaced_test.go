@@ -218,7 +218,15 @@ func TestCopyOfAnInterruptedRecoveryDoesNotTakeTheNameOfAListedGroup(t *testing.
 }
 
 func TestLostStoreOutsideTheRecordedConfigurationIsKeptUntilItsScan(t *testing.T) {
-	const formerID = 12345
+	checkLostStoreScan(t, 12345)
+}
+
+// The member may have destroyed its replica before its store was lost.
+func TestLostStoreOfARecordedMemberListsOnlyTheGroupsThatItHolds(t *testing.T) {
+	checkLostStoreScan(t, 3)
+}
+
+func checkLostStoreScan(t *testing.T, formerID uint64) {
 	for _, isPresent := range []bool{false, true} {
 		f, former := newReplacementFixture(t)
 		groupID, successorID := former.GroupId, f.replaceGroup(t, former.GroupId, 10)
@@ -226,6 +234,12 @@ func TestLostStoreOutsideTheRecordedConfigurationIsKeptUntilItsScan(t *testing.T
 		complete.Index += 10
 		f.observeConfig(f.groups[successorID], complete)
 		f.now = f.now.Add(livenessTimeout)
+		if f.stores[formerID] != nil {
+			f.markLost(f.stores[formerID], f.stores[2])
+			complete = catalog.NewDescriptor(successorID, "g", []uint64{1, 2, 4})
+			complete.Index += 20
+			f.observeConfig(f.groups[successorID], complete)
+		}
 		reportPresence := func(presence map[uint64]bool) *metapb.ReportResponse {
 			return f.Report(&metapb.ReportRequest{Status: f.stores[2].status, FormerStoreIds: []uint64{formerID}, FormerGroupPresence: presence}, f.now)
 		}
