@@ -17,7 +17,10 @@ import (
 // No timeout ends a fence. A store removes it only when a current meta leader has answered that the
 // attempt can no longer replace the group. A restart removes it too, which the attempt checks before it commits.
 
-const fencePollInterval = 500 * time.Millisecond
+const (
+	fencePollInterval      = 500 * time.Millisecond
+	generationPollInterval = 5 * time.Second
+)
 
 // fenceStores fences the former group on the stores of addresses. It returns their
 // replicas, and whether each store has kept its fence since an earlier call.
@@ -56,9 +59,10 @@ func (p *peerServer) FenceReplica(_ context.Context, request *metapb.FenceReplic
 	return &metapb.FenceReplicaResponse{Replica: replica, WasFenced: wasFenced}, nil
 }
 
-// unfenceAfterFailure returns when the attempt has ended. The fence of a deleted group stays.
+// unfenceAfterFailure removes the fence once the attempt has ended, and the catalog does not count the former group as deleted.
 func (s *Service) unfenceAfterFailure(recovery *metapb.Recovery) {
 	for wakeup.Sleep(s.ctx, fencePollInterval) {
+		generation := s.getGeneration()
 		var state *metapb.RecoveryState
 		err := s.callLeader(s.ctx, func(ctx context.Context, channel *grpc.ClientConn) (err error) {
 			ctx, cancel := context.WithTimeout(ctx, metaTimeout)
@@ -69,10 +73,25 @@ func (s *Service) unfenceAfterFailure(recovery *metapb.Recovery) {
 		if err != nil || state.IsRunning {
 			continue
 		}
-		if state.IsFormerGroupDeleted || s.node.UnfenceGroup(s.ctx, recovery.GetFormerGroupId(), recovery.GetGroupId()) == nil {
+		if state.IsFormerGroupDeleted {
+			if !s.waitUntilAdoptable(recovery.GetFormerGroupId(), generation) {
+				return
+			}
+		} else if s.node.UnfenceGroup(s.ctx, recovery.GetFormerGroupId(), recovery.GetGroupId()) == nil {
 			return
 		}
 	}
+}
+
+// waitUntilAdoptable waits for a catalog after generation, which may list a group again that generation has deleted.
+// It returns false once a tombstone excludes the group from this store. A store that was no member gets none.
+func (s *Service) waitUntilAdoptable(groupID, generation uint64) bool {
+	for s.getGeneration() == generation {
+		if tombstone, _ := s.node.GetTombstone(s.ctx, groupID); tombstone >= pb.ReplacedTombstone || !wakeup.Sleep(s.ctx, generationPollInterval) {
+			return false
+		}
+	}
+	return true
 }
 
 func (p *peerServer) GetRecoveryState(ctx context.Context, recovery *metapb.Recovery) (*metapb.RecoveryState, error) {
