@@ -14,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/replica/logmerge"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/logstore"
@@ -139,4 +140,23 @@ func (s *copyService) readUncheckedChunk(name sidestore.FileName, chunkIndex int
 	chunk := make([]byte, sidestore.ChunkBytes)
 	count, _ := file.ReadAt(chunk, chunkIndex*sidestore.ChunkBytes)
 	return chunk[:count], nil
+}
+
+// stageRetainedFile reports whether a lost store's side file matches the manifest of request, and is now staged.
+func (s *copyService) stageRetainedFile(ctx context.Context, request replica.FetchRequest) (isStaged bool) {
+	if ctx.Err() != nil || len(s.formerStores.FormerStoreIDs()) == 0 {
+		return false
+	}
+	name := sidestore.FileName{GroupID: request.GroupID, Index: request.Index, Term: request.Term}
+	entry := &logstore.Entry{Position: logstore.Position{Index: name.Index, Term: name.Term}, Body: pb.Entry{Payload: request.Manifest}}
+	isIntact, err := logmerge.Sources{GroupID: name.GroupID, Nodes: []logmerge.Source{s.readCopy}}.HasPayload(ctx, entry)
+	if isIntact {
+		isStaged, err = s.files.StageRetained(sidestore.Reference{Name: name, Manifest: request.Manifest})
+	}
+	if isStaged {
+		s.logger.Info("took a side file from a lost store", "file", name.String())
+	} else if err != nil && ctx.Err() == nil {
+		s.logger.Warn("cannot take a side file from a lost store", "file", name.String(), "error", err)
+	}
+	return isStaged
 }

@@ -31,6 +31,9 @@ func (h workerHost) Fetch(request replica.FetchRequest) {
 		defer cancel()
 		defer n.degradation.trackFetch()()
 		err := n.transfer.Fetch(ctx, request.GroupID, request.Manifest, request.Sources, request.Urgent)
+		if err != nil && n.stageRetainedFile(ctx, request) {
+			err = nil
+		}
 		if err != nil {
 			n.config.Logger.Debug("payload fetch failed", "group_id", request.GroupID, "error", err)
 		}

@@ -84,6 +84,8 @@ type FetchRequest struct {
 	Context  context.Context
 	GroupID  uint64
 	Manifest *pb.Manifest
+	// Index and Term are those of the entry that needs the payload.
+	Index, Term uint64
 	// Sources lists the stores to ask, in order.
 	Sources []uint64
 	// Urgent means that a quorum may be waiting for the payload.

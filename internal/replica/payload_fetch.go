@@ -21,9 +21,9 @@ const (
 
 // payloadFetch is the payload of an entry that the gate has refused.
 type payloadFetch struct {
-	index    uint64
-	manifest *pb.Manifest
-	ctx      context.Context
+	index, term uint64
+	manifest    *pb.Manifest
+	ctx         context.Context
 	// cancel ends ctx. It is set while the fetch runs.
 	cancel   context.CancelFunc
 	isUrgent bool
@@ -63,7 +63,7 @@ func (f *payloadFetches) fetchPayloads(r *replica, leaderStore uint64, entries [
 			f.list = append(f.list, fetch)
 		}
 		// A retry at a new leader may have moved the payload to another index.
-		fetch.index, fetch.leaderStore, fetch.commitCheckTick = entry.GetIndex(), leaderStore, 0
+		fetch.index, fetch.term, fetch.leaderStore, fetch.commitCheckTick = entry.GetIndex(), entry.GetTerm(), leaderStore, 0
 		isRunning, isUncommitted := fetch.cancel != nil, fetch.index > commit
 		isStuck := isUncommitted && (isRepeated || entry.GetTerm() < r.gate.blockedTerm)
 		isUrgent := isStuck || r.set.mayQuorumNeedStore(r.getDescriptor())
@@ -85,7 +85,7 @@ func (f *payloadFetches) startFetch(s *Set, group *pb.Descriptor, fetch *payload
 		fetch.ctx, fetch.cancel = context.WithCancel(context.Background())
 		f.runningCount++
 	}
-	request.Context = fetch.ctx
+	request.Context, request.Index, request.Term = fetch.ctx, fetch.index, fetch.term
 	s.Host.Fetch(request)
 }
 

@@ -23,11 +23,37 @@ func (p *Payload) Clone(groupID uint64) (*Payload, error) {
 func (s *Store) CloneRetained(name FileName, groupID uint64, manifest *pb.Manifest) (*Payload, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.cloneRetainedLocked(name, groupID, manifest)
+}
+
+func (s *Store) cloneRetainedLocked(name FileName, groupID uint64, manifest *pb.Manifest) (*Payload, error) {
 	source := s.orphans[name.String()]
 	if source == nil || source.busy || !source.queueTime.IsZero() {
 		return nil, nil
 	}
 	return s.cloneLocked(source.name, &source.busy, groupID, manifest)
+}
+
+// StageRetained stages a file of a lost store for its own group, without a pin. The caller has checked its chunks. Link then takes over
+// the retained name in place, because a crash removes a staged name, and this file may be the last intact copy (I13).
+func (s *Store) StageRetained(reference Reference) (isStaged bool, _ error) {
+	name := reference.Name
+	if err := s.checkFileSize(name.String(), reference.Manifest); err != nil {
+		return false, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	payload, err := s.cloneRetainedLocked(name, name.GroupID, reference.Manifest)
+	if payload == nil {
+		return false, err
+	}
+	state := payload.state
+	// A manifest has one payload, and a concurrent transfer may have staged it.
+	isStaged = s.findPayloadLocked(name.GroupID, reference.Manifest) == state
+	state.retainedSource, state.skipsGrace = s.orphans[name.String()], !isStaged
+	state.pinCount--
+	s.collectLocked(state)
+	return isStaged, nil
 }
 
 func (s *Store) cloneLocked(sourceName string, busy *bool, groupID uint64, manifest *pb.Manifest) (*Payload, error) {

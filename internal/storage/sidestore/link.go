@@ -98,6 +98,9 @@ func (s *Store) addReferenceLocked(state *payloadState, name FileName) error {
 		switch {
 		case state.busy, existing != nil && existing.state.busy, stale != nil && stale.busy:
 			s.ioDone.Wait()
+		case stale != nil && stale == state.retainedSource && stale.queueTime.IsZero() && state.generation == 0:
+			s.adoptRetainedNameLocked(state, name)
+			return nil
 		case stale != nil:
 			err = s.unlinkLocked(stale)
 		case existing == nil:
@@ -115,6 +118,17 @@ func (s *Store) addReferenceLocked(state *payloadState, name FileName) error {
 		}
 	}
 	return s.getFailure()
+}
+
+// adoptRetainedNameLocked references the name of state.retainedSource, which already has the payload's bytes.
+func (s *Store) adoptRetainedNameLocked(state *payloadState, name FileName) {
+	delete(s.orphans, name.String())
+	s.space.AddSideBytes(-state.retainedSource.chargedBytes)
+	if state.stagedName != "" {
+		s.dropStagedNameLocked(state.stagedName, 0)
+	}
+	s.links[name] = &link{name: name, state: state, referenceCount: 1}
+	state.stagedName, state.links = "", append(state.links, s.links[name])
 }
 
 // createLinkLocked renames a staged file, but hard-links a file that has a

@@ -27,6 +27,8 @@ type payloadState struct {
 	// A payload has either a staged name or at least one link.
 	stagedName string
 	links      []*link
+	// retainedSource is the file of which StageRetained made generation 0 a hard link, or nil.
+	retainedSource *orphan
 	// While pinCount > 0, the payload keeps at least one name.
 	pinCount int
 	// busy is set while a pin holder opens or changes one of the names.

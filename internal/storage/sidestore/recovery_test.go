@@ -158,3 +158,38 @@ func BenchmarkRecover(b *testing.B) {
 		require.Equal(b, RecoveryReport{FileCount: len(references)}, report)
 	}
 }
+
+// I13: a crash between an unlink and a rename would leave only a staged name, which Recover removes.
+func TestStagedRetainedFileIsLinkedWithoutAnUnlink(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		name, data := makeName(1, 1), generateData(1, 12)
+		f.writeFile(name.String(), 0, data)
+		f.RetainOrphans()
+		_, err := f.Recover(nil)
+		require.NoError(t, err)
+		fetched := f.stagePayload("upload", data)
+		reference := Reference{name, fetched.Manifest()}
+		isStaged, err := f.StageRetained(reference)
+		require.NoError(t, err)
+		require.False(t, isStaged, "the manifest has a payload")
+		fetched.Discard()
+		for range 2 {
+			advanceTime(2 * stagedGracePeriod)
+			require.Equal(t, []string{name.String()}, f.listFiles())
+			isStaged, err = f.StageRetained(reference)
+			require.NoError(t, err)
+			require.True(t, isStaged)
+		}
+		f.setRules(makeRule(faultfs.OperationRemove, faultfs.Rule{Stall: true}))
+		payload := f.Acquire(name.GroupID, reference.Manifest)
+		f.linkPayload(payload, name)
+		payload.Unpin()
+		f.setRules()
+		f.DiscardOrphans(nil)
+		require.Equal(t, []string{name.String()}, f.listFiles())
+		requireFileData(t, f.fs, f.getPath(name.String()), data)
+		require.EqualValues(t, disk.BlockBytes, f.GetSpace().UsedBytes)
+		f.Release([]FileName{name})
+		f.requireEmpty()
+	})
+}

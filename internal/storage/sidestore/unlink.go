@@ -21,8 +21,8 @@ const (
 	unlinkRetryInterval = time.Second
 )
 
-// orphan is a name that has neither a reference nor a pin. Its content is never
-// used again: Link unlinks an orphan before it creates the same name.
+// orphan is a name that has neither a reference nor a pin. Link unlinks
+// an orphan before it creates the same name, except after StageRetained.
 type orphan struct {
 	name         string
 	chargedBytes int64
