@@ -7,7 +7,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/placement/overview"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // cutLinkTimeout is longer than an election of the meta group.
@@ -75,4 +79,63 @@ func isDownInLiveCluster(status *api.ClusterStatus, storeID uint64) bool {
 		}
 	}
 	return isDown && 2*liveCount >= memberCount
+}
+
+// runLinkCheck transfers the meta leadership to a voter that reaches more stores. drainIfCutOff suffices
+// for one silent store, but two can be a group's majority. Each transfer raises the count, so they end.
+func (l *leader) runLinkCheck(ctx context.Context) {
+	s := l.service
+	for wakeup.Sleep(ctx, cutLinkTimeout) {
+		var check control.LinkCheck
+		l.inspect(func(c *control.Controller) { check = c.PlanLinkCheck() })
+		if len(check.SilentIDs) < 2 {
+			continue
+		}
+		for _, voterID := range check.CandidateIDs {
+			// The first comparison spares the probes of all stores if the silent ones are down.
+			if voterID != s.node.StoreID() && s.reachesMoreStores(ctx, voterID, check.SilentIDs) && s.reachesMoreStores(ctx, voterID, check.StoreIDs) {
+				err := s.node.TransferLeader(ctx, catalog.MetaGroupID, voterID)
+				s.logger.Warn("transferring the meta leadership to a node that reaches more nodes", "address", s.getAddress(voterID), "error", err)
+				if err == nil {
+					break
+				}
+			}
+		}
+	}
+}
+
+// reachesMoreStores compares peerID with this node, which probes last, so that a store that is starting causes no transfer.
+func (s *Service) reachesMoreStores(ctx context.Context, peerID uint64, storeIDs []uint64) bool {
+	peer, err := s.connections.getPeer(s.getAddress(peerID))
+	if err != nil {
+		return false
+	}
+	callCtx, cancel := context.WithTimeout(ctx, cutLinkTimeout)
+	defer cancel()
+	response, _ := peer.CountReachableStores(callCtx, &metapb.CountReachableStoresRequest{Recipient: s.buildRecipient(peerID), StoreIds: storeIDs}) // nil on an error
+	return response.GetStoreCount() > 0 && response.StoreCount > s.countReachableStores(ctx, storeIDs)
+}
+
+func (s *Service) countReachableStores(ctx context.Context, storeIDs []uint64) (storeCount uint32) {
+	for _, isReachable := range mapConcurrently(storeIDs, storeConcurrency, func(storeID uint64) bool {
+		address := s.getAddress(storeID)
+		if isOwn := storeID == s.node.StoreID(); isOwn || address == "" {
+			return isOwn
+		}
+		s.connections.reconnect(ctx, address)
+		identity, _ := s.probe(ctx, address, &metapb.ProbeRequest{}) // nil if unreachable
+		return identity.GetStoreId() == storeID
+	}) {
+		if isReachable {
+			storeCount++
+		}
+	}
+	return storeCount
+}
+
+func (p *peerServer) CountReachableStores(ctx context.Context, request *metapb.CountReachableStoresRequest) (*metapb.CountReachableStoresResponse, error) {
+	if err := p.checkRecipient(request.Recipient); err != nil {
+		return nil, err
+	}
+	return &metapb.CountReachableStoresResponse{StoreCount: p.service.countReachableStores(ctx, request.StoreIds)}, nil
 }

@@ -95,6 +95,7 @@ func (s *Service) lead(ctx context.Context) error {
 	s.leader = l
 	s.mu.Unlock()
 	l.batches.Go(func() { l.probeUnknownStores(ctx) })
+	l.batches.Go(func() { l.runLinkCheck(ctx) })
 	s.logger.Info("leading the meta group", "term", l.term, "catalog_offset", s.nextOffset)
 	wakeup.Notify(s.wakeReporter)
 	for {

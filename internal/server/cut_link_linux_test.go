@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
 func TestGroupIsDeletedAlthoughItsLeaderCannotReachTheMetaLeader(t *testing.T) {
@@ -43,4 +44,31 @@ func requireDeletionAcrossCutLink(t *testing.T, network *proxiedNetwork) {
 		}
 	})
 	require.True(t, network.hasBlocked.Load(), "the cut blocked no connection")
+}
+
+// Two nodes can be a group's majority, so their drains do not give the group a leader that reports.
+func TestAllNodesReportAlthoughTwoLinksOfTheMetaLeaderAreCut(t *testing.T) {
+	t.Parallel()
+	network := &proxiedNetwork{t: t}
+	nodes := slices.Clone(devtest.StartCluster(t, devcluster.Config{NodeCount: 5, ConfigureNode: network.addProxy}).Nodes)
+	cluster := api.NewClusterClient(testCaller{t: t}.dial(nodes[0].Address))
+	waitUntil(t, func(check *assert.CollectT) {
+		_, err := cluster.RecoverMeta(t.Context(), &api.RecoverMetaRequest{})
+		require.ErrorContains(check, err, "needs no recovery: 5 of its 5 voters")
+	})
+	before, err := cluster.GetClusterStatus(t.Context(), &api.GetClusterStatusRequest{})
+	require.NoError(t, err)
+	metaIndex := slices.IndexFunc(nodes, func(node *devcluster.Node) bool { return node.Advertise == before.MetaLeader })
+	nodes[0], nodes[metaIndex] = nodes[metaIndex], nodes[0]
+	network.otherCutNodes = &[2]*devcluster.Node{nodes[0], nodes[1]}
+	network.cutNodes.Store(&[2]*devcluster.Node{nodes[0], nodes[2]})
+	cluster = api.NewClusterClient(testCaller{t: t}.dial(nodes[3].Address))
+	waitUntil(t, func(check *assert.CollectT) {
+		status, err := cluster.GetClusterStatus(t.Context(), &api.GetClusterStatusRequest{})
+		require.NoError(check, err)
+		require.Contains(check, []string{nodes[3].Advertise, nodes[4].Advertise}, status.MetaLeader)
+		for _, node := range status.Nodes {
+			require.True(check, node.Live, node.Address)
+		}
+	})
 }

@@ -30,6 +30,8 @@ type proxiedNetwork struct {
 	t *testing.T
 	// cutNodes holds the two nodes between which no byte passes.
 	cutNodes atomic.Pointer[[2]*devcluster.Node]
+	// otherCutNodes holds a second cut link, or nil. It must be set before cutNodes.
+	otherCutNodes *[2]*devcluster.Node
 	// isOneWay limits the cut to the connections that the first of cutNodes dials.
 	isOneWay bool
 	// hasBlocked is set once the cut has held bytes.
@@ -63,10 +65,12 @@ func (n *proxiedNetwork) relayConnection(dialer net.Conn, acceptorIndex int, acc
 		return
 	}
 	defer acceptor.Close()
-	isCut := sync.OnceValue(func() bool {
-		nodes := n.cutNodes.Load()
+	isBetween := func(nodes *[2]*devcluster.Node) bool {
 		side := slices.IndexFunc(nodes[:], func(node *devcluster.Node) bool { return node.Index == acceptorIndex })
 		return (side == 1 || (side == 0 && !n.isOneWay)) && hasDialed(nodes[1-side], dialer)
+	}
+	isCut := sync.OnceValue(func() bool {
+		return isBetween(n.cutNodes.Load()) || (n.otherCutNodes != nil && isBetween(n.otherCutNodes))
 	})
 	copyStream := func(destination, source net.Conn) {
 		defer destination.Close()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 )
 
 // maxUnknownDuration is how long a store that answers probes may take to complete its first report.
@@ -99,4 +100,26 @@ func (t *storeTable) awaitsVoterReports(g *group) bool {
 		s := t.stores[member.StoreId]
 		return !member.Learner && (t.IsLivenessUnknown(member.StoreId) || (t.isLive(member.StoreId) && t.now.Sub(s.wait.deadline) < handoverTimeout))
 	})
+}
+
+// LinkCheck holds the stores in service, those of them that do not report, and the voters that could lead the meta group.
+type LinkCheck struct{ StoreIDs, SilentIDs, CandidateIDs []uint64 }
+
+// PlanLinkCheck returns an empty check before cluster version 4, whose nodes are the first to answer it.
+func (c *Controller) PlanLinkCheck() (check LinkCheck) {
+	if c.activeVersion < pb.ClusterVersion4 {
+		return check
+	}
+	for storeID, s := range c.stores {
+		if !s.isInService() {
+			continue
+		}
+		check.StoreIDs = append(check.StoreIDs, storeID)
+		if !s.live && !c.IsLivenessUnknown(storeID) {
+			check.SilentIDs = append(check.SilentIDs, storeID)
+		} else if s.isPreferred() && catalog.IsVoter(c.GetConfig(catalog.MetaGroupID), storeID) {
+			check.CandidateIDs = append(check.CandidateIDs, storeID)
+		}
+	}
+	return check
 }

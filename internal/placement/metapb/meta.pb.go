@@ -2854,6 +2854,102 @@ func (x *FenceReplicaResponse) GetWasFenced() bool {
 	return false
 }
 
+type CountReachableStoresRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	StoreIds      []uint64               `protobuf:"fixed64,2,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountReachableStoresRequest) Reset() {
+	*x = CountReachableStoresRequest{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountReachableStoresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountReachableStoresRequest) ProtoMessage() {}
+
+func (x *CountReachableStoresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountReachableStoresRequest.ProtoReflect.Descriptor instead.
+func (*CountReachableStoresRequest) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *CountReachableStoresRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *CountReachableStoresRequest) GetStoreIds() []uint64 {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
+}
+
+type CountReachableStoresResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreCount    uint32                 `protobuf:"varint,1,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountReachableStoresResponse) Reset() {
+	*x = CountReachableStoresResponse{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountReachableStoresResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountReachableStoresResponse) ProtoMessage() {}
+
+func (x *CountReachableStoresResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountReachableStoresResponse.ProtoReflect.Descriptor instead.
+func (*CountReachableStoresResponse) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *CountReachableStoresResponse) GetStoreCount() uint32 {
+	if x != nil {
+		return x.StoreCount
+	}
+	return 0
+}
+
 var File_internal_placement_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_internal_placement_metapb_meta_proto_rawDesc = "" +
@@ -3117,9 +3213,16 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x14FenceReplicaResponse\x12:\n" +
 	"\areplica\x18\x01 \x01(\v2 .sidelog.internal.ReplicaSummaryR\areplica\x12\x1d\n" +
 	"\n" +
-	"was_fenced\x18\x02 \x01(\bR\twasFenced2\x99\v\n" +
+	"was_fenced\x18\x02 \x01(\bR\twasFenced\"u\n" +
+	"\x1bCountReachableStoresRequest\x129\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x1b\n" +
+	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\"?\n" +
+	"\x1cCountReachableStoresResponse\x12\x1f\n" +
+	"\vstore_count\x18\x01 \x01(\rR\n" +
+	"storeCount2\x90\f\n" +
 	"\x04Peer\x12C\n" +
-	"\x05Probe\x12\x1e.sidelog.internal.ProbeRequest\x1a\x1a.sidelog.internal.Identity\x12?\n" +
+	"\x05Probe\x12\x1e.sidelog.internal.ProbeRequest\x1a\x1a.sidelog.internal.Identity\x12u\n" +
+	"\x14CountReachableStores\x12-.sidelog.internal.CountReachableStoresRequest\x1a..sidelog.internal.CountReachableStoresResponse\x12?\n" +
 	"\x05Adopt\x12\x1a.sidelog.internal.Identity\x1a\x1a.sidelog.internal.Identity\x12K\n" +
 	"\x06Report\x12\x1f.sidelog.internal.ReportRequest\x1a .sidelog.internal.ReportResponse\x12W\n" +
 	"\n" +
@@ -3151,174 +3254,179 @@ func file_internal_placement_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_internal_placement_metapb_meta_proto_goTypes = []any{
-	(Action_Kind)(0),                 // 0: sidelog.internal.Action.Kind
-	(*Store)(nil),                    // 1: sidelog.internal.Store
-	(*Group)(nil),                    // 2: sidelog.internal.Group
-	(*ReplacedLog)(nil),              // 3: sidelog.internal.ReplacedLog
-	(*Mutation)(nil),                 // 4: sidelog.internal.Mutation
-	(*Verification)(nil),             // 5: sidelog.internal.Verification
-	(*VerificationFailure)(nil),      // 6: sidelog.internal.VerificationFailure
-	(*Recipient)(nil),                // 7: sidelog.internal.Recipient
-	(*ProbeRequest)(nil),             // 8: sidelog.internal.ProbeRequest
-	(*Identity)(nil),                 // 9: sidelog.internal.Identity
-	(*ReplicaReport)(nil),            // 10: sidelog.internal.ReplicaReport
-	(*ReportRequest)(nil),            // 11: sidelog.internal.ReportRequest
-	(*Discard)(nil),                  // 12: sidelog.internal.Discard
-	(*ReportResponse)(nil),           // 13: sidelog.internal.ReportResponse
-	(*Action)(nil),                   // 14: sidelog.internal.Action
-	(*ActionResult)(nil),             // 15: sidelog.internal.ActionResult
-	(*RunActionsRequest)(nil),        // 16: sidelog.internal.RunActionsRequest
-	(*RunActionsResponse)(nil),       // 17: sidelog.internal.RunActionsResponse
-	(*ResolveLocallyRequest)(nil),    // 18: sidelog.internal.ResolveLocallyRequest
-	(*ListReplicasRequest)(nil),      // 19: sidelog.internal.ListReplicasRequest
-	(*SurveyRequest)(nil),            // 20: sidelog.internal.SurveyRequest
-	(*SurveyResponse)(nil),           // 21: sidelog.internal.SurveyResponse
-	(*CollectOverviewRequest)(nil),   // 22: sidelog.internal.CollectOverviewRequest
-	(*ListReplicasResponse)(nil),     // 23: sidelog.internal.ListReplicasResponse
-	(*IndexRange)(nil),               // 24: sidelog.internal.IndexRange
-	(*CheckReplicasRequest)(nil),     // 25: sidelog.internal.CheckReplicasRequest
-	(*CheckResult)(nil),              // 26: sidelog.internal.CheckResult
-	(*CheckReplicasResponse)(nil),    // 27: sidelog.internal.CheckReplicasResponse
-	(*FindOrphansResponse)(nil),      // 28: sidelog.internal.FindOrphansResponse
-	(*RevokeNamesRequest)(nil),       // 29: sidelog.internal.RevokeNamesRequest
-	(*RevokeNamesResponse)(nil),      // 30: sidelog.internal.RevokeNamesResponse
-	(*ReadCopyRequest)(nil),          // 31: sidelog.internal.ReadCopyRequest
-	(*FormerGroups)(nil),             // 32: sidelog.internal.FormerGroups
-	(*AdoptGroupsResponse)(nil),      // 33: sidelog.internal.AdoptGroupsResponse
-	(*RecoverReplicaRequest)(nil),    // 34: sidelog.internal.RecoverReplicaRequest
-	(*Recovery)(nil),                 // 35: sidelog.internal.Recovery
-	(*RecoveryState)(nil),            // 36: sidelog.internal.RecoveryState
-	(*FenceReplicaRequest)(nil),      // 37: sidelog.internal.FenceReplicaRequest
-	(*FenceReplicaResponse)(nil),     // 38: sidelog.internal.FenceReplicaResponse
-	nil,                              // 39: sidelog.internal.Identity.FounderAddressesEntry
-	nil,                              // 40: sidelog.internal.Identity.KnownAddressesEntry
-	nil,                              // 41: sidelog.internal.ReportRequest.FormerGroupPresenceEntry
-	nil,                              // 42: sidelog.internal.ReportResponse.AddressesEntry
-	nil,                              // 43: sidelog.internal.RunActionsRequest.AddressesEntry
-	nil,                              // 44: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	(api.NodeState)(0),               // 45: sidelog.v1.NodeState
-	(*pb.Descriptor)(nil),            // 46: sidelog.internal.Descriptor
-	(*api.Retention)(nil),            // 47: sidelog.v1.Retention
-	(*api.RevokedCertificate)(nil),   // 48: sidelog.v1.RevokedCertificate
-	(*api.GroupIDRange)(nil),         // 49: sidelog.v1.GroupIDRange
-	(*api.VerifyResponse)(nil),       // 50: sidelog.v1.VerifyResponse
-	(*pb.ReplicaSummary)(nil),        // 51: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),           // 52: sidelog.v1.NodeStatus
-	(*api.ClusterStatus)(nil),        // 53: sidelog.v1.ClusterStatus
-	(*pb.MembershipChange)(nil),      // 54: sidelog.internal.MembershipChange
-	(*api.Error)(nil),                // 55: sidelog.v1.Error
-	(*api.Overview)(nil),             // 56: sidelog.v1.Overview
-	(*api.GroupOverview)(nil),        // 57: sidelog.v1.GroupOverview
-	(*pb.ReplicaCheck)(nil),          // 58: sidelog.internal.ReplicaCheck
-	(*pb.CopyRequest)(nil),           // 59: sidelog.internal.CopyRequest
-	(*pb.CloneRequest)(nil),          // 60: sidelog.internal.CloneRequest
-	(*api.Routes)(nil),               // 61: sidelog.v1.Routes
-	(*api.RecoverGroupResponse)(nil), // 62: sidelog.v1.RecoverGroupResponse
-	(*pb.CopyResponse)(nil),          // 63: sidelog.internal.CopyResponse
+	(Action_Kind)(0),                     // 0: sidelog.internal.Action.Kind
+	(*Store)(nil),                        // 1: sidelog.internal.Store
+	(*Group)(nil),                        // 2: sidelog.internal.Group
+	(*ReplacedLog)(nil),                  // 3: sidelog.internal.ReplacedLog
+	(*Mutation)(nil),                     // 4: sidelog.internal.Mutation
+	(*Verification)(nil),                 // 5: sidelog.internal.Verification
+	(*VerificationFailure)(nil),          // 6: sidelog.internal.VerificationFailure
+	(*Recipient)(nil),                    // 7: sidelog.internal.Recipient
+	(*ProbeRequest)(nil),                 // 8: sidelog.internal.ProbeRequest
+	(*Identity)(nil),                     // 9: sidelog.internal.Identity
+	(*ReplicaReport)(nil),                // 10: sidelog.internal.ReplicaReport
+	(*ReportRequest)(nil),                // 11: sidelog.internal.ReportRequest
+	(*Discard)(nil),                      // 12: sidelog.internal.Discard
+	(*ReportResponse)(nil),               // 13: sidelog.internal.ReportResponse
+	(*Action)(nil),                       // 14: sidelog.internal.Action
+	(*ActionResult)(nil),                 // 15: sidelog.internal.ActionResult
+	(*RunActionsRequest)(nil),            // 16: sidelog.internal.RunActionsRequest
+	(*RunActionsResponse)(nil),           // 17: sidelog.internal.RunActionsResponse
+	(*ResolveLocallyRequest)(nil),        // 18: sidelog.internal.ResolveLocallyRequest
+	(*ListReplicasRequest)(nil),          // 19: sidelog.internal.ListReplicasRequest
+	(*SurveyRequest)(nil),                // 20: sidelog.internal.SurveyRequest
+	(*SurveyResponse)(nil),               // 21: sidelog.internal.SurveyResponse
+	(*CollectOverviewRequest)(nil),       // 22: sidelog.internal.CollectOverviewRequest
+	(*ListReplicasResponse)(nil),         // 23: sidelog.internal.ListReplicasResponse
+	(*IndexRange)(nil),                   // 24: sidelog.internal.IndexRange
+	(*CheckReplicasRequest)(nil),         // 25: sidelog.internal.CheckReplicasRequest
+	(*CheckResult)(nil),                  // 26: sidelog.internal.CheckResult
+	(*CheckReplicasResponse)(nil),        // 27: sidelog.internal.CheckReplicasResponse
+	(*FindOrphansResponse)(nil),          // 28: sidelog.internal.FindOrphansResponse
+	(*RevokeNamesRequest)(nil),           // 29: sidelog.internal.RevokeNamesRequest
+	(*RevokeNamesResponse)(nil),          // 30: sidelog.internal.RevokeNamesResponse
+	(*ReadCopyRequest)(nil),              // 31: sidelog.internal.ReadCopyRequest
+	(*FormerGroups)(nil),                 // 32: sidelog.internal.FormerGroups
+	(*AdoptGroupsResponse)(nil),          // 33: sidelog.internal.AdoptGroupsResponse
+	(*RecoverReplicaRequest)(nil),        // 34: sidelog.internal.RecoverReplicaRequest
+	(*Recovery)(nil),                     // 35: sidelog.internal.Recovery
+	(*RecoveryState)(nil),                // 36: sidelog.internal.RecoveryState
+	(*FenceReplicaRequest)(nil),          // 37: sidelog.internal.FenceReplicaRequest
+	(*FenceReplicaResponse)(nil),         // 38: sidelog.internal.FenceReplicaResponse
+	(*CountReachableStoresRequest)(nil),  // 39: sidelog.internal.CountReachableStoresRequest
+	(*CountReachableStoresResponse)(nil), // 40: sidelog.internal.CountReachableStoresResponse
+	nil,                                  // 41: sidelog.internal.Identity.FounderAddressesEntry
+	nil,                                  // 42: sidelog.internal.Identity.KnownAddressesEntry
+	nil,                                  // 43: sidelog.internal.ReportRequest.FormerGroupPresenceEntry
+	nil,                                  // 44: sidelog.internal.ReportResponse.AddressesEntry
+	nil,                                  // 45: sidelog.internal.RunActionsRequest.AddressesEntry
+	nil,                                  // 46: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	(api.NodeState)(0),                   // 47: sidelog.v1.NodeState
+	(*pb.Descriptor)(nil),                // 48: sidelog.internal.Descriptor
+	(*api.Retention)(nil),                // 49: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil),       // 50: sidelog.v1.RevokedCertificate
+	(*api.GroupIDRange)(nil),             // 51: sidelog.v1.GroupIDRange
+	(*api.VerifyResponse)(nil),           // 52: sidelog.v1.VerifyResponse
+	(*pb.ReplicaSummary)(nil),            // 53: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),               // 54: sidelog.v1.NodeStatus
+	(*api.ClusterStatus)(nil),            // 55: sidelog.v1.ClusterStatus
+	(*pb.MembershipChange)(nil),          // 56: sidelog.internal.MembershipChange
+	(*api.Error)(nil),                    // 57: sidelog.v1.Error
+	(*api.Overview)(nil),                 // 58: sidelog.v1.Overview
+	(*api.GroupOverview)(nil),            // 59: sidelog.v1.GroupOverview
+	(*pb.ReplicaCheck)(nil),              // 60: sidelog.internal.ReplicaCheck
+	(*pb.CopyRequest)(nil),               // 61: sidelog.internal.CopyRequest
+	(*pb.CloneRequest)(nil),              // 62: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),                   // 63: sidelog.v1.Routes
+	(*api.RecoverGroupResponse)(nil),     // 64: sidelog.v1.RecoverGroupResponse
+	(*pb.CopyResponse)(nil),              // 65: sidelog.internal.CopyResponse
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
-	45, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
-	46, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
-	46, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
+	47, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
+	48, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
+	48, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
 	3,  // 3: sidelog.internal.Group.replaced_logs:type_name -> sidelog.internal.ReplacedLog
-	46, // 4: sidelog.internal.ReplacedLog.config:type_name -> sidelog.internal.Descriptor
+	48, // 4: sidelog.internal.ReplacedLog.config:type_name -> sidelog.internal.Descriptor
 	1,  // 5: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
 	2,  // 6: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	47, // 7: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	48, // 8: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	49, // 7: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	50, // 8: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
 	5,  // 9: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
-	49, // 10: sidelog.internal.Mutation.group_id_ranges:type_name -> sidelog.v1.GroupIDRange
-	50, // 11: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
+	51, // 10: sidelog.internal.Mutation.group_id_ranges:type_name -> sidelog.v1.GroupIDRange
+	52, // 11: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
 	6,  // 12: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
-	46, // 13: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	39, // 14: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	51, // 15: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	40, // 16: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	48, // 17: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	51, // 18: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	52, // 19: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	48, // 13: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	41, // 14: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	53, // 15: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	42, // 16: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	50, // 17: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	53, // 18: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	54, // 19: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
 	10, // 20: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	48, // 21: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	47, // 22: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
-	41, // 23: sidelog.internal.ReportRequest.former_group_presence:type_name -> sidelog.internal.ReportRequest.FormerGroupPresenceEntry
-	45, // 24: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	42, // 25: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	47, // 26: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	50, // 21: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	49, // 22: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
+	43, // 23: sidelog.internal.ReportRequest.former_group_presence:type_name -> sidelog.internal.ReportRequest.FormerGroupPresenceEntry
+	47, // 24: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	44, // 25: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	49, // 26: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
 	12, // 27: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	48, // 28: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	53, // 29: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	50, // 28: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	55, // 29: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
 	0,  // 30: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	46, // 31: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	54, // 32: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	55, // 33: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	51, // 34: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	48, // 31: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	56, // 32: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	57, // 33: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	53, // 34: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
 	7,  // 35: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
 	14, // 36: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	43, // 37: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	45, // 37: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
 	15, // 38: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
 	7,  // 39: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
 	7,  // 40: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
-	52, // 41: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
-	56, // 42: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
-	57, // 43: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
+	54, // 41: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
+	58, // 42: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
+	59, // 43: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
 	7,  // 44: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
-	51, // 45: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	53, // 45: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
 	7,  // 46: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
 	24, // 47: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	55, // 48: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	58, // 49: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	57, // 48: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	60, // 49: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
 	26, // 50: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
 	7,  // 51: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
 	7,  // 52: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
-	59, // 53: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
-	46, // 54: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
+	61, // 53: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
+	48, // 54: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
 	7,  // 55: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	60, // 56: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	44, // 57: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	62, // 56: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	46, // 57: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
 	7,  // 58: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
 	35, // 59: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
-	51, // 60: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
-	8,  // 61: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	9,  // 62: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	11, // 63: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	16, // 64: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	18, // 65: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	19, // 66: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	20, // 67: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
-	22, // 68: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
-	25, // 69: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	7,  // 70: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	34, // 71: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
-	37, // 72: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
-	35, // 73: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
-	31, // 74: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
-	7,  // 75: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
-	32, // 76: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
-	29, // 77: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	9,  // 78: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	9,  // 79: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	13, // 80: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	17, // 81: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	61, // 82: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	23, // 83: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	21, // 84: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
-	53, // 85: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
-	27, // 86: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	28, // 87: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	62, // 88: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
-	38, // 89: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
-	36, // 90: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
-	63, // 91: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
-	32, // 92: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
-	33, // 93: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
-	30, // 94: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	78, // [78:95] is the sub-list for method output_type
-	61, // [61:78] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	53, // 60: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 61: sidelog.internal.CountReachableStoresRequest.recipient:type_name -> sidelog.internal.Recipient
+	8,  // 62: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	39, // 63: sidelog.internal.Peer.CountReachableStores:input_type -> sidelog.internal.CountReachableStoresRequest
+	9,  // 64: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	11, // 65: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	16, // 66: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	18, // 67: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	19, // 68: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	20, // 69: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
+	22, // 70: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
+	25, // 71: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	7,  // 72: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	34, // 73: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
+	37, // 74: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
+	35, // 75: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
+	31, // 76: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
+	7,  // 77: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
+	32, // 78: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
+	29, // 79: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	9,  // 80: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	40, // 81: sidelog.internal.Peer.CountReachableStores:output_type -> sidelog.internal.CountReachableStoresResponse
+	9,  // 82: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	13, // 83: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	17, // 84: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	63, // 85: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	23, // 86: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	21, // 87: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
+	55, // 88: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
+	27, // 89: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	28, // 90: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	64, // 91: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
+	38, // 92: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
+	36, // 93: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
+	65, // 94: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
+	32, // 95: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
+	33, // 96: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
+	30, // 97: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	80, // [80:98] is the sub-list for method output_type
+	62, // [62:80] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
@@ -3333,7 +3441,7 @@ func file_internal_placement_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_metapb_meta_proto_rawDesc), len(file_internal_placement_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

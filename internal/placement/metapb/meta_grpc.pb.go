@@ -21,23 +21,24 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Peer_Probe_FullMethodName            = "/sidelog.internal.Peer/Probe"
-	Peer_Adopt_FullMethodName            = "/sidelog.internal.Peer/Adopt"
-	Peer_Report_FullMethodName           = "/sidelog.internal.Peer/Report"
-	Peer_RunActions_FullMethodName       = "/sidelog.internal.Peer/RunActions"
-	Peer_ResolveLocally_FullMethodName   = "/sidelog.internal.Peer/ResolveLocally"
-	Peer_ListReplicas_FullMethodName     = "/sidelog.internal.Peer/ListReplicas"
-	Peer_Survey_FullMethodName           = "/sidelog.internal.Peer/Survey"
-	Peer_CollectOverview_FullMethodName  = "/sidelog.internal.Peer/CollectOverview"
-	Peer_CheckReplicas_FullMethodName    = "/sidelog.internal.Peer/CheckReplicas"
-	Peer_FindOrphans_FullMethodName      = "/sidelog.internal.Peer/FindOrphans"
-	Peer_RecoverReplica_FullMethodName   = "/sidelog.internal.Peer/RecoverReplica"
-	Peer_FenceReplica_FullMethodName     = "/sidelog.internal.Peer/FenceReplica"
-	Peer_GetRecoveryState_FullMethodName = "/sidelog.internal.Peer/GetRecoveryState"
-	Peer_ReadCopy_FullMethodName         = "/sidelog.internal.Peer/ReadCopy"
-	Peer_ListFormerGroups_FullMethodName = "/sidelog.internal.Peer/ListFormerGroups"
-	Peer_AdoptGroups_FullMethodName      = "/sidelog.internal.Peer/AdoptGroups"
-	Peer_RevokeNames_FullMethodName      = "/sidelog.internal.Peer/RevokeNames"
+	Peer_Probe_FullMethodName                = "/sidelog.internal.Peer/Probe"
+	Peer_CountReachableStores_FullMethodName = "/sidelog.internal.Peer/CountReachableStores"
+	Peer_Adopt_FullMethodName                = "/sidelog.internal.Peer/Adopt"
+	Peer_Report_FullMethodName               = "/sidelog.internal.Peer/Report"
+	Peer_RunActions_FullMethodName           = "/sidelog.internal.Peer/RunActions"
+	Peer_ResolveLocally_FullMethodName       = "/sidelog.internal.Peer/ResolveLocally"
+	Peer_ListReplicas_FullMethodName         = "/sidelog.internal.Peer/ListReplicas"
+	Peer_Survey_FullMethodName               = "/sidelog.internal.Peer/Survey"
+	Peer_CollectOverview_FullMethodName      = "/sidelog.internal.Peer/CollectOverview"
+	Peer_CheckReplicas_FullMethodName        = "/sidelog.internal.Peer/CheckReplicas"
+	Peer_FindOrphans_FullMethodName          = "/sidelog.internal.Peer/FindOrphans"
+	Peer_RecoverReplica_FullMethodName       = "/sidelog.internal.Peer/RecoverReplica"
+	Peer_FenceReplica_FullMethodName         = "/sidelog.internal.Peer/FenceReplica"
+	Peer_GetRecoveryState_FullMethodName     = "/sidelog.internal.Peer/GetRecoveryState"
+	Peer_ReadCopy_FullMethodName             = "/sidelog.internal.Peer/ReadCopy"
+	Peer_ListFormerGroups_FullMethodName     = "/sidelog.internal.Peer/ListFormerGroups"
+	Peer_AdoptGroups_FullMethodName          = "/sidelog.internal.Peer/AdoptGroups"
+	Peer_RevokeNames_FullMethodName          = "/sidelog.internal.Peer/RevokeNames"
 )
 
 // PeerClient is the client API for Peer service.
@@ -48,6 +49,8 @@ const (
 type PeerClient interface {
 	// Probe identifies the addressed node and what it knows of the meta group.
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*Identity, error)
+	// CountReachableStores makes the addressed node probe other stores. It is sent by a meta leader that misses reports.
+	CountReachableStores(ctx context.Context, in *CountReachableStoresRequest, opts ...grpc.CallOption) (*CountReachableStoresResponse, error)
 	// Adopt makes a node without a cluster join the sender's.
 	Adopt(ctx context.Context, in *Identity, opts ...grpc.CallOption) (*Identity, error)
 	// Report is sent by every node to the meta leader.
@@ -89,6 +92,16 @@ func (c *peerClient) Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.C
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Identity)
 	err := c.cc.Invoke(ctx, Peer_Probe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) CountReachableStores(ctx context.Context, in *CountReachableStoresRequest, opts ...grpc.CallOption) (*CountReachableStoresResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CountReachableStoresResponse)
+	err := c.cc.Invoke(ctx, Peer_CountReachableStores_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -263,6 +276,8 @@ func (c *peerClient) RevokeNames(ctx context.Context, in *RevokeNamesRequest, op
 type PeerServer interface {
 	// Probe identifies the addressed node and what it knows of the meta group.
 	Probe(context.Context, *ProbeRequest) (*Identity, error)
+	// CountReachableStores makes the addressed node probe other stores. It is sent by a meta leader that misses reports.
+	CountReachableStores(context.Context, *CountReachableStoresRequest) (*CountReachableStoresResponse, error)
 	// Adopt makes a node without a cluster join the sender's.
 	Adopt(context.Context, *Identity) (*Identity, error)
 	// Report is sent by every node to the meta leader.
@@ -302,6 +317,9 @@ type UnimplementedPeerServer struct{}
 
 func (UnimplementedPeerServer) Probe(context.Context, *ProbeRequest) (*Identity, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
+}
+func (UnimplementedPeerServer) CountReachableStores(context.Context, *CountReachableStoresRequest) (*CountReachableStoresResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CountReachableStores not implemented")
 }
 func (UnimplementedPeerServer) Adopt(context.Context, *Identity) (*Identity, error) {
 	return nil, status.Error(codes.Unimplemented, "method Adopt not implemented")
@@ -386,6 +404,24 @@ func _Peer_Probe_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).Probe(ctx, req.(*ProbeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_CountReachableStores_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CountReachableStoresRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).CountReachableStores(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_CountReachableStores_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).CountReachableStores(ctx, req.(*CountReachableStoresRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -688,6 +724,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Probe",
 			Handler:    _Peer_Probe_Handler,
+		},
+		{
+			MethodName: "CountReachableStores",
+			Handler:    _Peer_CountReachableStores_Handler,
 		},
 		{
 			MethodName: "Adopt",
