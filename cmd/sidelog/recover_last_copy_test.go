@@ -10,9 +10,24 @@ import (
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
-// loseStoreOfLastIntactFile restarts the cluster with the only intact copy of record 0 of "g" in the lost store of its first node.
-func loseStoreOfLastIntactFile(t *testing.T, hasLaggingVoter bool) (sh shell, cluster *devcluster.Cluster, payload string) {
-	sh, cluster = startCluster(t, devcluster.Config{})
+func TestLastIntactSideFileIsTakenFromALostStore(t *testing.T) {
+	t.Parallel()
+	checkLastIntactFileInLostStore(t, false, false)
+}
+
+// The group can add no learner before its lagging voter has the file.
+func TestLastIntactSideFileIsTakenFromALostStoreWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	for name, isMoved := range map[string]bool{"same address": false, "new address": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkLastIntactFileInLostStore(t, true, isMoved)
+		})
+	}
+}
+
+func checkLastIntactFileInLostStore(t *testing.T, hasLaggingVoter, isMoved bool) {
+	sh, cluster := startCluster(t, devcluster.Config{})
 	holders, payload := cluster.Nodes, generateData(1, sideloadedBytes)
 	sh.run("group", "create", "g")
 	sh.waitForVerify()
@@ -29,13 +44,10 @@ func loseStoreOfLastIntactFile(t *testing.T, hasLaggingVoter bool) (sh shell, cl
 	for _, node := range holders[1:] {
 		damageText(t, node, "side/*.payload", payload[:32])
 	}
+	if isMoved {
+		holders[0].SetAddress(devtest.ReserveAddresses(t, 1)[0])
+	}
 	devtest.StartNodes(t, slices.Concat(holders[:1], cluster.Nodes[len(holders):])...)
-	return sh, cluster, payload
-}
-
-func TestRebuildTakesTheLastIntactSideFileFromTheLostStore(t *testing.T) {
-	t.Parallel()
-	sh, cluster, payload := loseStoreOfLastIntactFile(t, false)
 	waitUntil(t, "the lost store is rebuilt", func() bool { return countLostStores(t, cluster.Nodes...) == 0 })
 	sh.waitForVerify()
 	requireSameBytes(t, payload, sh.run("read", "g", "--raw"))

@@ -214,7 +214,7 @@ func (c *cloner) StagePayload(ctx context.Context, entry *logstore.Entry) (isInt
 		c.payload, err = c.linkPayload(entry)
 	}
 	if c.payload == nil && err == nil {
-		c.payload, err = c.fetchPayload(ctx, entry)
+		c.payload, err = c.fetchPayload(ctx, c.sources, entry, c.log.GroupID(), scheduler.ClassQuorum)
 	}
 	return c.payload != nil, err
 }
@@ -229,17 +229,17 @@ func (c *cloner) linkPayload(entry *logstore.Entry) (*sidestore.Payload, error) 
 	return c.files.CloneRetained(name, c.log.GroupID(), entry.Body.Payload)
 }
 
-// fetchPayload returns nil if no node has one of the chunks intact.
-func (c *cloner) fetchPayload(ctx context.Context, entry *logstore.Entry) (*sidestore.Payload, error) {
+// fetchPayload stages the payload of entry for groupID. It returns nil if no node has one of the chunks intact.
+func (s *copyService) fetchPayload(ctx context.Context, sources logmerge.Sources, entry *logstore.Entry, groupID uint64, class scheduler.Class) (*sidestore.Payload, error) {
 	manifest, pool := entry.Body.Payload, sidestore.NewChunkPool(cloneChunkCount*sidestore.ChunkBytes)
-	writer, err := c.files.Stage(sidestore.StageRequest{
-		GroupID: c.log.GroupID(), UploadID: manifest.UploadId, SizeBytes: int64(manifest.SizeBytes), Class: scheduler.ClassQuorum,
+	writer, err := s.files.Stage(sidestore.StageRequest{
+		GroupID: groupID, UploadID: manifest.UploadId, SizeBytes: int64(manifest.SizeBytes), Class: class,
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer writer.Abort()
-	isIntact, err := c.sources.VisitChunks(ctx, entry, func(data []byte) error {
+	isIntact, err := sources.VisitChunks(ctx, entry, func(data []byte) error {
 		chunk, err := pool.Get(ctx, len(data))
 		if err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -41,6 +42,8 @@ type copyService struct {
 	files        *sidestore.Store
 
 	cloneSlots *semaphore.Weighted
+	// findSuccessors is nil before SetSuccessorFinder.
+	findSuccessors atomic.Pointer[func(context.Context, []uint64) []logmerge.Source]
 }
 
 // SalvageFormerStores returns the user groups that the lost stores hold, and descriptors without members
@@ -148,10 +151,10 @@ func (s *copyService) stageRetainedFile(ctx context.Context, request replica.Fet
 		return false
 	}
 	name := sidestore.FileName{GroupID: request.GroupID, Index: request.Index, Term: request.Term}
-	entry := &logstore.Entry{Position: logstore.Position{Index: name.Index, Term: name.Term}, Body: pb.Entry{Payload: request.Manifest}}
-	isIntact, err := logmerge.Sources{GroupID: name.GroupID, Nodes: []logmerge.Source{s.readCopy}}.HasPayload(ctx, entry)
+	reference := sidestore.Reference{Name: name, Manifest: request.Manifest}
+	isIntact, err := logmerge.Sources{GroupID: name.GroupID, Nodes: []logmerge.Source{s.readCopy}}.HasPayload(ctx, newPayloadEntry(reference))
 	if isIntact {
-		isStaged, err = s.files.StageRetained(sidestore.Reference{Name: name, Manifest: request.Manifest})
+		isStaged, err = s.files.StageRetained(reference)
 	}
 	if isStaged {
 		s.logger.Info("took a side file from a lost store", "file", name.String())
@@ -159,4 +162,31 @@ func (s *copyService) stageRetainedFile(ctx context.Context, request replica.Fet
 		s.logger.Warn("cannot take a side file from a lost store", "file", name.String(), "error", err)
 	}
 	return isStaged
+}
+
+// SetSuccessorFinder sets the function that returns other stores which may keep the files of storeIDs.
+func (s *copyService) SetSuccessorFinder(find func(ctx context.Context, storeIDs []uint64) []logmerge.Source) {
+	s.findSuccessors.Store(&find)
+}
+
+// repairFromLostStores replaces a damaged file with the one that a lost member has left in its successor's directory.
+// A group whose other voter lacks that file commits nothing, so it cannot wait for the successor to become a member.
+func (s *copyService) repairFromLostStores(reference sidestore.Reference, memberStoreIDs []uint64) (isRepaired bool, _ error) {
+	sources := logmerge.Sources{GroupID: reference.Name.GroupID}
+	if find := s.findSuccessors.Load(); find != nil {
+		sources.Nodes = (*find)(s.ctx, memberStoreIDs)
+	}
+	if len(sources.Nodes) == 0 {
+		return false, nil
+	}
+	payload, err := s.fetchPayload(s.ctx, sources, newPayloadEntry(reference), sources.GroupID, scheduler.ClassCatchUp)
+	if payload != nil {
+		payload.Unpin()
+	}
+	return payload != nil, err
+}
+
+// newPayloadEntry returns the fields of reference's entry that identify its chunks.
+func newPayloadEntry(reference sidestore.Reference) *logstore.Entry {
+	return &logstore.Entry{Position: logstore.Position{Index: reference.Name.Index, Term: reference.Name.Term}, Body: pb.Entry{Payload: reference.Manifest}}
 }

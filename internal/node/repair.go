@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,6 +42,7 @@ type fileRepairer struct {
 	files    *sidestore.Store
 	transfer *transfer.Service
 	workers  workerList
+	copies   *copyService
 }
 
 // repairFiles fetches an intact copy of each damaged side file. It reports whether any fetch failed.
@@ -71,7 +73,9 @@ func (r *fileRepairer) repairFile(reference sidestore.Reference) error {
 		return err
 	}
 	if err := r.transfer.Repair(r.ctx, reference, summary.Group.ListStores()); err != nil {
-		return err
+		if isRepaired, copyErr := r.copies.repairFromLostStores(reference, summary.Group.ListStores()); !isRepaired {
+			return errors.Join(err, copyErr)
+		}
 	}
 	r.logger.Info("repaired side file", "file", reference.Name.String())
 	return nil

@@ -3,8 +3,10 @@ package placement
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -13,12 +15,16 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/replica/logmerge"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // The catalog decides when the files of a lost store go, and a recovered catalog knows
 // only the groups that it is told of. A node therefore ignores the discards of a
 // generation until that has adopted the groups of the node's lost stores (I13).
+
+// chunkTimeout keeps a paused successor from blocking the repair of other side files.
+const chunkTimeout = 20 * time.Second
 
 // formerGroupState is shared by the reporter and runFormerGroupListing.
 type formerGroupState struct {
@@ -147,4 +153,29 @@ func (s *Service) collectFormerGroups(ctx context.Context, addresses map[uint64]
 		return groups, err
 	}
 	return groups, nil
+}
+
+// findSuccessors returns the other stores that answer at the addresses of storeIDs, and may therefore keep their side files.
+// A directory may have moved, so each call also tries one random address.
+func (s *Service) findSuccessors(ctx context.Context, storeIDs []uint64) []logmerge.Source {
+	var addresses, otherAddresses []string
+	for storeID, address := range s.node.ListAddresses() {
+		if slices.Contains(storeIDs, storeID) {
+			addresses = append(addresses, address)
+		} else {
+			otherAddresses = append(otherAddresses, address)
+		}
+	}
+	addresses = append(addresses, sampleAddresses(otherAddresses, 1)...)
+	return slices.DeleteFunc(mapConcurrently(addresses, storeConcurrency, func(address string) logmerge.Source {
+		identity, err := s.probe(ctx, address, &metapb.ProbeRequest{})
+		if err != nil || identity.ClusterId != s.node.ClusterID() || slices.Contains(storeIDs, identity.StoreId) {
+			return nil
+		}
+		return func(ctx context.Context, request *pb.CopyRequest) (*pb.CopyResponse, error) {
+			ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
+			defer cancel()
+			return s.newCopySource(identity.StoreId, address)(ctx, request)
+		}
+	}), func(source logmerge.Source) bool { return source == nil })
 }

@@ -59,6 +59,7 @@ type Node interface {
 	UnfenceGroup(ctx context.Context, groupID, recoveryID uint64) error
 	CloneReplica(ctx context.Context, request *pb.CloneRequest, peers ...logmerge.Source) (*api.RecoverGroupResponse, error)
 	ReadCopy(ctx context.Context, request *pb.CopyRequest) (*pb.CopyResponse, error)
+	SetSuccessorFinder(find func(ctx context.Context, storeIDs []uint64) []logmerge.Source)
 	ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error)
 	GetReplica(ctx context.Context, groupID uint64) (*pb.ReplicaSummary, error)
 	CheckReplica(ctx context.Context, groupID, fromIndex, throughIndex uint64) (*pb.ReplicaCheck, error)

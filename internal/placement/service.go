@@ -128,6 +128,7 @@ func Start(config Config) (*Service, error) {
 		s.Close()
 		return nil, err
 	}
+	s.node.SetSuccessorFinder(s.findSuccessors)
 	s.background.Go(s.runReporter)
 	s.background.Go(s.runMetaLog)
 	s.background.Go(s.runNameCheck)

@@ -180,7 +180,7 @@ func TestStagedRetainedFileIsLinkedWithoutAnUnlink(t *testing.T) {
 			require.NoError(t, err)
 			require.True(t, isStaged)
 		}
-		f.setRules(makeRule(faultfs.OperationRemove, faultfs.Rule{Stall: true}))
+		f.setRules(makeRule(faultfs.OperationRename, faultfs.Rule{Error: faultfs.EIO}))
 		payload := f.Acquire(name.GroupID, reference.Manifest)
 		f.linkPayload(payload, name)
 		payload.Unpin()

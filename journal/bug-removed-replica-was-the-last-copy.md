@@ -1,0 +1,14 @@
+# A returning node destroyed a group's last copy
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** A stopped node was decommissioned, the group's voters were lost, and the node returned. With the meta group lost too, `recover group --all`
+found no group in 1 of 16 runs. With the meta group alive, the copy was destroyed in the first run.
+
+**Cause.** The controller destroyed any replica that its group had removed. In the rare case the node started with 2 replicas and had none 6 s later, before
+`recover meta`. From reading: a meta leader that had just lost its majority still took its report.
+
+**Fix.** The removal waits for a report of the group's live leader during the node's current session. Liveness alone lags by 4 s.
+Until then the replica is a source for `recover group`, and a decommissioning of its running node waits.
+
+**Tests.** `control.TestRemovedReplicaStaysUntilItsGroupHasALeader`.
