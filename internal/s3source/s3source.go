@@ -165,6 +165,8 @@ func (s *Store) ListPage(ctx context.Context, prefixURL, token string) (objects 
 	for _, object := range page.Contents {
 		if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") {
 			objects = append(objects, Object{urlPrefix + bucket + "/" + key, aws.ToString(object.ETag), aws.ToInt64(object.Size)})
+		} else if sizeBytes := aws.ToInt64(object.Size); sizeBytes > 0 {
+			return nil, "", fmt.Errorf("%s: the key %q ends with a slash like a directory marker, but has %d bytes; rename that object, or list the others in a manifest", prefixURL, key, sizeBytes)
 		}
 	}
 	return objects, nextToken, nil
@@ -212,6 +214,7 @@ func (r *request) convertError(err error) error {
 	case r.ctx.Err() != nil:
 		err = r.ctx.Err()
 	case r.body != nil, retry.IsErrorRetryables(retry.DefaultRetryables).IsErrorRetryable(err).Bool(), hasResponse && response.HTTPStatusCode() == http.StatusTooManyRequests,
+		hasResponse && response.HTTPStatusCode() > http.StatusNotImplemented,
 		hasResponse && response.HTTPStatusCode() == http.StatusOK: // The body could not be read.
 		err = fmt.Errorf("%w: %w", client.ErrStoreUnavailable, err)
 	case hasResponse && response.HTTPStatusCode() == http.StatusNotFound:

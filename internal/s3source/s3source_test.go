@@ -57,7 +57,7 @@ func TestOnlyErrorsThatMayPassAreUnavailable(t *testing.T) {
 		require.ErrorContains(t, err, "s3://bucket/"+key)
 		return err
 	}
-	for key, isUnavailable := range map[string]bool{"503": true, "500": true, "429": true, "cut": true, "403": false, "404": false} {
+	for key, isUnavailable := range map[string]bool{"503": true, "500": true, "507": true, "520": true, "501": false, "429": true, "cut": true, "403": false, "404": false} {
 		require.Equal(t, isUnavailable, errors.Is(readObject(key), client.ErrStoreUnavailable), key)
 	}
 	require.ErrorIs(t, readObject("404"), fs.ErrNotExist)
@@ -95,4 +95,16 @@ func TestUnresponsiveStoreBlocksOnlyOneRequest(t *testing.T) {
 	close(resumed)
 	require.NoError(t, <-probeResult)
 	require.NoError(t, statObject("second", time.Minute))
+}
+
+func TestListingSkipsOnlyEmptyDirectoryMarkers(t *testing.T) {
+	store := startStore(t, func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.WriteString(writer, "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a/</Key><Size>"+
+			path.Base(request.URL.Query().Get("prefix"))+"</Size></Contents></ListBucketResult>")
+	})
+	objects, _, err := store.ListPage(t.Context(), "s3://bucket/0/", "")
+	require.NoError(t, err)
+	require.Empty(t, objects)
+	_, _, err = store.ListPage(t.Context(), "s3://bucket/5/", "")
+	require.ErrorContains(t, err, `the key "a/"`)
 }
