@@ -7,6 +7,8 @@
 **Cause.** Every error of the read counted as damage, and damaged manifests are passed over. A restore looked for the latest revocations in the same way.
 
 **Fix.** Only the content can prove damage. A failed read fails the backup, or the restore of the revocations, and the error names the step that removes such a manifest.
-The other reads were checked: shared data that cannot be read is fetched again, and `prune` and the loss markers already fail.
 
-**Test.** `backup.TestUnreadableManifestIsNotTakenForDamaged`.
+**The same mistake for segments** was missed at first, and found by an independent model tester of that fix. A failed read skipped the comparison that detects a rollback.
+It now fails the group. If the last segment is damaged, the records before it are compared instead.
+
+**Tests.** `backup.TestUnreadableManifestIsNotTakenForDamaged` and `TestUnreadableSegmentDoesNotSkipTheComparison`.

@@ -5,7 +5,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/backup/backuppb"
@@ -49,22 +52,38 @@ func (s *groupSaver) checkContinuation(ctx context.Context, previous *copyReader
 		return continuationAccepted, nil
 	}
 	var readError error
-	readRecord := newRecordReader(ctx, s.group, fromOffset, s.reportProgress)
-	err := previous.visitRecords(fromOffset, func(expected *api.Record) error {
-		var actual *api.Record
-		// Equal times tell one log from another with the same bytes. Restores and recoveries keep them.
-		if actual, readError = readRecord(); readError != nil || !isSameRecord(expected, actual) || expected.TimeUnixMs != actual.TimeUnixMs {
-			return errStopVisit
-		}
-		return nil
-	})
+	compareRecords := func(fromOffset uint64) error {
+		readRecord := newRecordReader(ctx, s.group, fromOffset, s.reportProgress)
+		return previous.visitRecords(fromOffset, func(expected *api.Record) error {
+			var actual *api.Record
+			// Equal times tell one log from another with the same bytes. Restores and recoveries keep them.
+			if actual, readError = readRecord(); readError != nil || !isSameRecord(expected, actual) || expected.TimeUnixMs != actual.TimeUnixMs {
+				return errStopVisit
+			}
+			return nil
+		})
+	}
+	err := compareRecords(fromOffset)
+	if err != nil && !errors.Is(err, errStopVisit) && isSameGroup {
+		err = compareRecords(max(former.FirstOffset, status.FirstOffset)) // The records before the damage still show a rollback.
+	}
 	switch {
+	case s.checkCopyReadable(err) != nil:
+		return continuationBroken, s.checkCopyReadable(err)
 	case errors.Is(err, errStopVisit), err != nil && (!isSameGroup || isLost):
 		return continuationBroken, readError
 	case err == nil && isSameGroup:
 		return continuationSameLog, nil
 	}
 	return continuationAccepted, nil // A damaged copy of the same group is fetched again.
+}
+
+// checkCopyReadable fails if err is a failed read of the previous copy, which may therefore be intact and the only one.
+func (s *groupSaver) checkCopyReadable(err error) error {
+	if _, isSystemError := errors.AsType[syscall.Errno](err); !isSystemError || errors.Is(err, fs.ErrNotExist) || s.options.AcceptReplaced {
+		return nil
+	}
+	return fmt.Errorf("cannot compare it with its previous copy; if that persists, pass --accept-replaced: %w", err)
 }
 
 func (s *groupSaver) isSameGroup(former *api.GroupStatus) bool {

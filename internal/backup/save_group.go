@@ -188,6 +188,8 @@ func (s *groupSaver) loadPreviousCopy(ctx context.Context, saved *backuppb.Group
 		if relation, err = s.checkContinuation(ctx, reader, saved, isLost); err != nil {
 			return err
 		}
+	} else if err := s.checkCopyReadable(err); err != nil {
+		return err
 	} else if former.NextOffset == 0 || (!isLost && s.isSameGroup(former) && former.NextOffset <= status.NextOffset) {
 		relation = continuationAccepted
 	}

@@ -51,3 +51,15 @@ func TestUnreadableManifestIsNotTakenForDamaged(t *testing.T) {
 	require.NoError(t, err)
 	require.NotNil(t, findCopy(latest, "archive"))
 }
+
+func TestUnreadableSegmentDoesNotSkipTheComparison(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startClient(t, client.Config{}))
+	f.appendRecords(f.createGroup("g"), 1, 10)
+	f.saveGroups("g")
+	f.fs = unreadableFS{vfs.Default, f.listDataFiles(segmentSuffix)[0]}
+	_, err := f.trySave("g")
+	require.ErrorContains(t, err, "cannot compare")
+	f.fs = vfs.Default
+	f.saveGroups("g")
+}
