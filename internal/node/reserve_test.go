@@ -138,3 +138,21 @@ func TestLeaderWithALowReserveHandsOverToAFollowerThatRefusesWrites(t *testing.T
 		require.NoError(t, g.repeatFence(10))
 	}, withTinyReserve)
 }
+
+func TestCursorPassesASideFileOnTheLastReserve(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		g.setRetention(&api.Retention{TruncateConsumed: true})
+		g.appendRecords(generateData(1, api.SideloadThresholdBytes))
+		g.appendRecords(repeatRecord(1000, 1)...)
+		g.setCursor("reader", 0)
+		time.Sleep(time.Second)
+		for _, n := range c.nodes {
+			n.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+			defer n.setFaults(faultfs.Faults{})
+		}
+		requireCode(t, api.Code_CODE_DISK_FULL, g.repeatFence(20_000))
+		require.NoError(t, g.executeAtLeader(&api.CommandRequest{Command: &api.CommandRequest_SetCursor{SetCursor: &api.SetCursor{Name: "reader", Offset: 1}}}))
+	}, withTinyReserve)
+}

@@ -36,7 +36,7 @@ func (s *sequencer) mayUseReserve(command *pb.Command) bool {
 }
 
 // freesConsumedRecords reports whether moved advances a lowest cursor of a group that truncates
-// consumed records, either to the end or by about a block, which exceeds the entries that it causes.
+// consumed records, to the end, past a side file or by about a block, which exceeds the entries that it causes.
 func (s *sequencer) freesConsumedRecords(moved *api.Cursor) bool {
 	tail, index := s.tail, findCursor(s.tail, moved.Name)
 	if !s.getRetention(tail).GetTruncateConsumed() || (index < 0 && len(tail.Cursors) > 0) {
@@ -53,6 +53,9 @@ func (s *sequencer) freesConsumedRecords(moved *api.Cursor) bool {
 		if max(cursor.Offset, tail.FirstOffset) < formerOffset {
 			return false
 		}
+	}
+	if end := s.log.FindFirstPayloadEnd(); formerOffset < end && end <= moved.Offset {
+		return true
 	}
 	share := float64(moved.Offset-formerOffset) / float64(tail.NextOffset-tail.FirstOffset)
 	return moved.Offset == tail.NextOffset || share*float64(s.log.GetSize().TotalBytes()) >= disk.BlockBytes

@@ -46,6 +46,15 @@ func (l *Log) GetPosition(index uint64) (Position, error) {
 	return *l.lastRead, nil
 }
 
+// FindFirstPayloadEnd returns the offset after the first sideloaded record, or 0 if there is none or its entry is unreadable.
+func (l *Log) FindFirstPayloadEnd() uint64 {
+	if len(l.files) == 0 {
+		return 0
+	}
+	position, _ := l.GetPosition(l.files[0].Index)
+	return position.NextOffset
+}
+
 func (l *Log) readPosition(index uint64) (Position, error) {
 	entry, err := l.GetEntry(index)
 	if err == nil {
