@@ -123,5 +123,5 @@ func runChangeOnLeader[Request, Response any](
 	local func(*leader, context.Context, Request) (*Response, error),
 	remote func(api.ClusterClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
 ) (*Response, error) {
-	return runAtVersion(ctx, s, time.Now(), func(ctx context.Context) (*Response, error) { return runOnLeader(ctx, s, request, local, remote) })
+	return runAtVersion(ctx, s, catalogversion.GetArrivalTime(ctx), func(ctx context.Context) (*Response, error) { return runOnLeader(ctx, s, request, local, remote) })
 }

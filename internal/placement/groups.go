@@ -175,7 +175,7 @@ func (l *leader) completeRoute(route *api.Route) {
 // DeleteGroup seals the group in its own log and then frees its name. If the
 // meta leader fails in between, the replicas report the seal to the next one.
 func (s *Service) DeleteGroup(ctx context.Context, request *api.DeleteGroupRequest) (*api.DeleteGroupResponse, error) {
-	arrivalTime := time.Now()
+	arrivalTime := catalogversion.GetArrivalTime(ctx)
 	// The ID is pinned first, so that a retry cannot hit a re-created group.
 	if request.GroupId == 0 {
 		if err := api.ValidateName("group", request.Group); err != nil {

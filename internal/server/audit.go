@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/catalogversion"
 )
 
 // isDestructive reports whether request can drop data, stop a writer or reduce redundancy or access.
@@ -31,10 +32,13 @@ func isDestructive(request any) bool {
 }
 
 // auditStart logs an authorized destructive request before it can take effect, because the node may crash before the result.
-func (s *server) auditStart(ctx context.Context, method string, request any) {
+// The log's reader can block that line, so the returned context has the request's arrival.
+func (s *server) auditStart(ctx context.Context, method string, request any) context.Context {
 	if isDestructive(request) && getSession(ctx).origin == nil {
+		ctx = catalogversion.WithArrival(ctx)
 		s.writeAuditLine(getSession(ctx), method, request, "started")
 	}
+	return ctx
 }
 
 // auditRequest logs a destructive request with its caller and result, denied ones included.

@@ -62,7 +62,9 @@ func reserveAddress(t *testing.T) string {
 }
 
 func startNode(t *testing.T, config Config) *testNode {
-	config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+	}
 	config.sharesProcess = config.MemoryBytes == 0 // A test of the budget runs alone.
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)

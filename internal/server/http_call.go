@@ -60,8 +60,8 @@ func (c *call) authorize(method string, request any) error {
 	for name := range c.unparsed {
 		c.recordParseError("unknown query parameter %.100q", name)
 	}
-	if c.parseError == nil {
-		c.server.auditStart(c.request.Context(), method, request)
+	if c.parseError == nil && isDestructive(request) {
+		c.request = c.request.WithContext(c.server.auditStart(c.request.Context(), method, request))
 	}
 	return c.parseError
 }

@@ -1,7 +1,11 @@
 package server
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"io"
+	"log/slog"
 	"net/http"
 	"testing"
 
@@ -12,16 +16,57 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 )
 
-func TestDelayedHTTPRequestUndoesNoLaterCreationOrDeletion(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, Config{})
-	address := c.addresses[0]
-	cluster := api.NewClusterClient(c.dial(address))
+func startClusterAtLatestVersion(t *testing.T, config Config) *testCluster {
+	c := startCluster(t, config)
+	cluster := api.NewClusterClient(c.dial(c.addresses[0]))
 	waitUntil(t, func(check *assert.CollectT) {
 		status, err := cluster.GetClusterStatus(t.Context(), &api.GetClusterStatusRequest{})
 		require.NoError(check, err)
 		require.EqualValues(check, pb.MaxClusterVersion, status.ClusterVersion)
 	})
+	return c
+}
+
+// stalledLog blocks the first audit line of a request until resumed is closed.
+type stalledLog struct{ stalled, resumed chan struct{} }
+
+func (l stalledLog) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte("result=started")) {
+		close(l.stalled)
+		<-l.resumed
+	}
+	return len(line), nil
+}
+
+// unlockedHandler gives each line its own handler, so that the nodes of one process do not share a lock.
+type unlockedHandler struct {
+	slog.Handler
+	output io.Writer
+}
+
+func (h unlockedHandler) Handle(ctx context.Context, record slog.Record) error {
+	return slog.NewTextHandler(h.output, nil).Handle(ctx, record)
+}
+
+func TestDeletionBehindAStalledLogUndoesNoLaterCreation(t *testing.T) {
+	t.Parallel()
+	log := stalledLog{make(chan struct{}), make(chan struct{})}
+	c := startClusterAtLatestVersion(t, Config{Logger: slog.New(unlockedHandler{slog.DiscardHandler, log})})
+	c.createGroup(c.addresses[1], "g")
+	cluster := api.NewClusterClient(c.dial(c.addresses[1]))
+	go func() {
+		defer close(log.resumed)
+		<-log.stalled
+		_, err := getSingleRoute(cluster.CreateGroups(t.Context(), &api.CreateGroupsRequest{Groups: []string{"g"}}))
+		assert.NoError(t, err)
+	}()
+	require.Equal(t, true, c.send("DELETE", c.addresses[0], "/v1/groups/g", nil).requireRefusal(http.StatusServiceUnavailable, "unavailable")["superseded"])
+}
+
+func TestDelayedHTTPRequestUndoesNoLaterCreationOrDeletion(t *testing.T) {
+	t.Parallel()
+	c := startClusterAtLatestVersion(t, Config{})
+	address := c.addresses[0]
 	getVersionedPath := func() string {
 		return fmt.Sprint("/v1/groups/g?catalog_version=", c.send("GET", address, "/v1/groups?prefix=g", nil).requireJSON(http.StatusOK)["catalog_version"])
 	}
