@@ -163,7 +163,7 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 			return err
 		}
 	}
-	c.log.SetHardState(c.source.LastTerm, 0, c.log.GetLast().Index)
+	c.log.SetHardState(c.source.GetMaxTerm(), 0, c.log.GetLast().Index)
 	if err := c.log.Truncate(&pb.Truncation{BeforeOffset: result.FirstOffset}, checkpoint); err != nil {
 		return err
 	}
@@ -204,7 +204,7 @@ func (c *cloner) checkSource(ctx context.Context) error {
 func (c *cloner) SetBase(base logstore.Position) {
 	state := &pb.GroupState{Index: c.source.LastIndex, Deleted: true}
 	c.log.Restore(base, &pb.Checkpoint{AppliedIndex: base.Index, State: state, Descriptors: []*pb.Descriptor{c.request.Group}}, nil)
-	c.log.SetHardState(c.source.LastTerm, 0, base.Index)
+	c.log.SetHardState(c.source.GetMaxTerm(), 0, base.Index)
 }
 
 // StagePayload reads the whole payload, because no learner could catch up past a damaged one.

@@ -46,10 +46,25 @@ func (c *LogCopy) AddCommittedEntry(index, term uint64) {
 	c.CommittedIndexes[term] = min(index, cmp.Or(c.CommittedIndexes[term], index))
 }
 
+// GetMaxTerm returns the highest term that an entry, a key or a producer names. A recovered group continues after it.
+func (c *LogCopy) GetMaxTerm() uint64 {
+	maxTerm := c.LastTerm
+	for term := range c.CommittedIndexes {
+		maxTerm = max(maxTerm, term)
+	}
+	return maxTerm
+}
+
+// IsLostLaterEntry reports whether a committed entry is of a term whose entries are all lost.
+// Through CommitIndex, only a key or producer of the group that this one has replaced can name such a term.
+func (c *LogCopy) IsLostLaterEntry(index, term uint64) bool {
+	return term > c.LastTerm && index > c.CommitIndex
+}
+
 // FindLaterTermIndex returns the lowest index that is known to have committed in a term after LastTerm, or 0.
 func (c *LogCopy) FindLaterTermIndex() (foundIndex uint64) {
 	for term, index := range c.CommittedIndexes {
-		if term > c.LastTerm {
+		if c.IsLostLaterEntry(index, term) {
 			foundIndex = min(index, cmp.Or(foundIndex, index))
 		}
 	}

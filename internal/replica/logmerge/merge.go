@@ -309,6 +309,9 @@ func (m *merger) addKey(record *pb.KeyRecord) error {
 		return nil
 	}
 	m.State.KeyCount = max(m.State.KeyCount, record.Result.GetSequence())
+	if record.StreamRun == nil && m.log.IsLostLaterEntry(record.Result.GetIndex(), record.Result.GetTerm()) && record.Result.GetOffset() >= m.Report.CommittedOffset {
+		return nil // Another record may have its offset.
+	}
 	if record = record.Clip(m.last.NextOffset); record == nil || m.isKeyOfLostRecord(record) {
 		return nil
 	}
