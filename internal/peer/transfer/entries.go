@@ -65,7 +65,8 @@ func (s *Service) requestEntries(ctx context.Context, store uint64, timeout time
 		return nil, err
 	}
 	response := &pb.EntryResponse{}
-	return response, transport.ReadMessage(conn, response, maxEntryResponseBytes)
+	// A slow source is not replaced, because it may have the only copy.
+	return response, transport.ReadMessage(&progressConn{Conn: conn}, response, maxEntryResponseBytes)
 }
 
 // serveEntries is the source's side of an entry stream.
@@ -84,5 +85,5 @@ func (s *Service) serveEntries(ctx context.Context, conn net.Conn, request *pb.E
 	if err := writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_ACCEPT}); err != nil {
 		return err
 	}
-	return transport.WriteMessage(conn, response)
+	return transport.WriteMessage(&progressConn{Conn: conn}, response)
 }

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,6 +42,8 @@ type testCluster struct {
 	network   *memnet.Network
 	nodes     []*testNode
 	addresses map[uint64]string
+	// readBytesPerSecond, if set, limits the reads of each dialed connection.
+	readBytesPerSecond atomic.Int64
 }
 
 // testNode is a real side store, transport and transfer service, with a transport.Handler that has no Raft behind it.
@@ -78,7 +81,7 @@ func runOnMemnet(t *testing.T, nodeCount uint64, maxDiskBytes map[uint64]int64, 
 			listener, err := c.network.Listen(address)
 			require.NoError(t, err)
 			config := sidestore.Config{FS: faultfs.New(vfs.Default, store), Directory: t.TempDir(), MaxDiskBytes: maxDiskBytes[store]}
-			c.addNode(t, listener, c.network.NewDialer(address), config)
+			c.addNode(t, listener, c.newDialer(address), config)
 			n := c.nodes[store]
 			n.ingestPool, n.receivePool = sidestore.NewChunkPool(testIngestPoolBytes), sidestore.NewChunkPool(testReceivePoolBytes)
 			n.queues = newQueues(scheduler.New(0), uploadWindowCount*windowBytes, testReceivePoolBytes)

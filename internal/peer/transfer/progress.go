@@ -12,7 +12,7 @@ const (
 	writeStepBytes = 64 << 10
 )
 
-// progressConn extends its deadlines while bytes move, so that a chunk on a slow link may take longer than peerTimeout.
+// progressConn extends its deadlines while bytes move, so that a chunk or message on a slow link may take longer than peerTimeout.
 type progressConn struct {
 	net.Conn
 	// readBytes counts the bytes since the last extension.

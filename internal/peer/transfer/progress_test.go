@@ -1,6 +1,8 @@
 package transfer
 
 import (
+	"context"
+	"errors"
 	"net"
 	"os"
 	"testing"
@@ -43,6 +45,73 @@ func TestChunkDeadlineFollowsProgress(t *testing.T) {
 				defer owner.release()
 				require.NoError(t, n.createFile(owner, mib, scheduler.ClassCatchUp))
 				err = n.downloadChunk(t.Context(), throttledConn{conn, test.bytesPerSecond}, manifest, owner, getSourceTimeout(test.hasFallback))
+				require.ErrorIs(t, err, test.expected)
+			})
+		})
+	}
+}
+
+// dialedConn applies testCluster.readBytesPerSecond.
+type dialedConn struct {
+	net.Conn
+	cluster *testCluster
+}
+
+func (c dialedConn) Read(data []byte) (int, error) {
+	bytesPerSecond := int(c.cluster.readBytesPerSecond.Load())
+	if bytesPerSecond == 0 {
+		return c.Conn.Read(data)
+	}
+	sizeBytes, err := c.Conn.Read(data[:min(len(data), bytesPerSecond/10)])
+	time.Sleep(time.Duration(sizeBytes) * time.Second / time.Duration(bytesPerSecond))
+	return sizeBytes, err
+}
+
+func (c *testCluster) newDialer(from string) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := c.network.Dial(ctx, from, address)
+		if err != nil {
+			return nil, err
+		}
+		return dialedConn{conn, c}, nil
+	}
+}
+
+func TestMessageDeadlineFollowsProgress(t *testing.T) {
+	data := generateData(1, 3*mib)
+	piece := &pb.SnapshotPiece{Keys: []*pb.KeyRecord{{Digest: data}}}
+	fetchSnapshot := func(hasFallback bool) func(context.Context, *testNode) error {
+		return func(ctx context.Context, n *testNode) error {
+			return n.FetchSnapshot(ctx, 1, &pb.SnapshotRequest{}, false, hasFallback, func(*pb.SnapshotPiece) error { return nil })
+		}
+	}
+	fetchEntries := func(ctx context.Context, n *testNode) error {
+		_, err := n.requestEntries(ctx, 1, sourceTimeout, &pb.EntryRequest{})
+		return err
+	}
+	for name, test := range map[string]struct {
+		fetch          func(context.Context, *testNode) error
+		bytesPerSecond int64
+		expected       error
+	}{
+		"snapshot on a slow link":              {fetchSnapshot(false), 64 << 10, nil},
+		"slow snapshot source with a fallback": {fetchSnapshot(true), 64 << 10, os.ErrDeadlineExceeded},
+		"trickling snapshot source":            {fetchSnapshot(false), 2 << 10, os.ErrDeadlineExceeded},
+		"entries on a slow link":               {fetchEntries, 64 << 10, nil},
+		"trickling entry source":               {fetchEntries, 2 << 10, os.ErrDeadlineExceeded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnMemnet(t, 2, nil, func(t *testing.T, c *testCluster) {
+				c.nodes[1].readEntries = func(context.Context, *pb.EntryRequest) (*pb.EntryResponse, error) {
+					return &pb.EntryResponse{Groups: []*pb.EntryCopies{{Entries: []*pb.EntryCopy{{Encoded: data}}}}}, nil
+				}
+				c.nodes[1].sendSnapshot = func(_ context.Context, _ *pb.SnapshotRequest, send func(*pb.SnapshotPiece) error) error {
+					return errors.Join(send(piece), send(piece), send(&pb.SnapshotPiece{State: &pb.GroupState{}}))
+				}
+				c.readBytesPerSecond.Store(test.bytesPerSecond)
+				err := test.fetch(t.Context(), c.nodes[2])
+				c.readBytesPerSecond.Store(0)
+				advanceTime(time.Second)
 				require.ErrorIs(t, err, test.expected)
 			})
 		})

@@ -3,7 +3,6 @@ package transfer
 import (
 	"context"
 	"net"
-	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/peer/transport"
@@ -39,7 +38,7 @@ func (s *Service) FetchSnapshot(ctx context.Context, store uint64, request *pb.S
 	conn.SetClass(getFetchClass(isUrgent))
 	for err == nil && message.SnapshotPiece.State == nil {
 		if err = receive(message.SnapshotPiece); err == nil {
-			message, err = readPiece(conn, timeout)
+			message, err = readReply(conn, timeout, pb.BulkMessage_KIND_SNAPSHOT_PIECE)
 		}
 	}
 	// The last piece may cancel ctx, which would close a connection that is still in use.
@@ -48,13 +47,6 @@ func (s *Service) FetchSnapshot(ctx context.Context, store uint64, request *pb.S
 		return err
 	}
 	return receive(message.SnapshotPiece)
-}
-
-func readPiece(conn net.Conn, timeout time.Duration) (*pb.BulkMessage, error) {
-	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-		return nil, err
-	}
-	return readMessage(conn, pb.BulkMessage_KIND_SNAPSHOT_PIECE)
 }
 
 // serveSnapshot is the sender's side of a snapshot stream.
@@ -69,6 +61,6 @@ func (s *Service) serveSnapshot(ctx context.Context, conn net.Conn, request *pb.
 	defer permit.Release()
 	transport.SetClass(conn, getFetchClass(request.Urgent))
 	return s.sendSnapshot(ctx, request.SnapshotRequest, func(piece *pb.SnapshotPiece) error {
-		return writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_SNAPSHOT_PIECE, SnapshotPiece: piece})
+		return writeMessage(&progressConn{Conn: conn}, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_SNAPSHOT_PIECE, SnapshotPiece: piece})
 	})
 }

@@ -241,14 +241,22 @@ func exchangeMessage(conn net.Conn, timeout time.Duration, request *pb.BulkMessa
 	if err := writeMessage(conn, request); err != nil {
 		return nil, err
 	}
-	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-		return nil, err
-	}
-	reply, err := readMessage(conn, expected...)
+	reply, err := readReply(conn, timeout, expected...)
 	if err != nil {
 		return nil, err
 	}
 	return reply, conn.SetReadDeadline(time.Time{})
+}
+
+// readReply waits up to timeout for a message. Progress extends peerTimeout, but not sourceTimeout, which replaces a slow source.
+func readReply(conn net.Conn, timeout time.Duration, expected ...pb.BulkMessage_Kind) (*pb.BulkMessage, error) {
+	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return nil, err
+	}
+	if timeout == peerTimeout {
+		conn = &progressConn{Conn: conn}
+	}
+	return readMessage(conn, expected...)
 }
 
 // isBrokenConn reports whether err is neither the peer's answer nor a timeout.
