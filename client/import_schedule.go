@@ -47,6 +47,7 @@ type importScheduler struct {
 	// A file takes from 1 to maxFileUnits of freeUnits. Stalled files return up to maxStalledUnits.
 	freeUnits, maxFileUnits, maxStalledUnits int
 	stalls                                   stallTracker
+	window                                   congestionWindow
 	// isHeld is set while BlockImport waits for the checks.
 	isHeld         bool
 	waitReportTime time.Time
@@ -92,6 +93,7 @@ func (s *importScheduler) initializeSlots() {
 		s.freeUnits, s.maxFileUnits = int(slotCount)*unitsPerSlot, unitsPerSlot
 	}
 	s.maxStalledUnits, s.stalls = stalledFilesPerSlot*s.freeUnits, newStallTracker(s.freeUnits)
+	s.window = congestionWindow{unitCount: s.freeUnits, fileUnits: s.maxFileUnits, maxUnits: s.freeUnits}
 }
 
 func (s *importScheduler) run() {
@@ -107,7 +109,7 @@ func (s *importScheduler) run() {
 		case event := <-s.events:
 			event()
 		case now := <-ticker.C:
-			s.stalls.update(now)
+			s.stalls.update(now, s.window.getStallTime())
 			s.retryGroups(now)
 			if s.progress.getIdleTime() >= s.options.Timeout {
 				s.cancel(fmt.Errorf("no progress for %v: %w", s.options.Timeout, context.DeadlineExceeded))
@@ -209,7 +211,7 @@ func (s *importScheduler) startFiles() {
 		// Up to a window of a group's small files start together, and so share their Raft entries.
 		for isBatching := true; isBatching && g.canStartFile(); {
 			unitCount := int(min(1+g.pending[0].result.SizeBytes/(api.SideloadThresholdBytes/unitsPerSlot), int64(s.maxFileUnits)))
-			if unitCount > s.freeUnits+min(s.stalls.stalledUnitCount, s.maxStalledUnits) {
+			if unitCount > s.freeUnits-s.window.getWithheldUnits()+min(s.stalls.stalledUnitCount, s.maxStalledUnits) {
 				return
 			}
 			isBatching = g.pending[0].isInline() && (len(g.pending)-1)%api.MaxProducerWindow != 0
@@ -225,7 +227,7 @@ func (s *importScheduler) startFile(g *groupRun, unitCount int) {
 	s.freeUnits -= unitCount
 	s.stalls.addUnits(g, unitCount)
 	file, turn := g.takeFile(s.ctx)
-	ctx := g.roundContext
+	ctx, transfer := g.roundContext, s.window.startTransfer(file.result.SizeBytes, unitCount)
 	go func() {
 		err := file.runTurn(ctx, turn)
 		if turn.finish(string(file.identity.Name), err); err == nil {
@@ -233,6 +235,7 @@ func (s *importScheduler) startFile(g *groupRun, unitCount int) {
 		}
 		s.events <- func() {
 			s.freeUnits += unitCount
+			s.window.finishTransfer(transfer, err)
 			s.stalls.addUnits(g, -unitCount)
 			switch err := g.recordTurn(file, err); {
 			case err == nil:

@@ -59,12 +59,12 @@ func (t *stallTracker) addUnits(g *groupRun, unitCount int) {
 }
 
 // update must be called once per pollInterval.
-func (t *stallTracker) update(now time.Time) {
+func (t *stallTracker) update(now time.Time, stallTime time.Duration) {
 	maps.DeleteFunc(t.stalledUntil, func(_ stallKey, endTime time.Time) bool { return now.After(endTime) })
 	idleGroups := make(map[stallKey][]*groupRun)
 	var activeGroups []*Group
 	for g := range t.unitCounts {
-		if g.isStalled = false; g.activity.getIdleTime() < importStallTime {
+		if g.isStalled = false; g.activity.getIdleTime() < stallTime {
 			activeGroups = append(activeGroups, g.group)
 		} else {
 			key := makeStallKey(g.group)

@@ -59,6 +59,8 @@ type node struct {
 	// remotes holds the remote address of each connection's latest socket.
 	remotes   [connectionCount]net.Addr
 	bulkCount atomic.Uint32
+	// receivedBytes holds the count of each connection's countingConn.
+	receivedBytes [connectionCount]atomic.Int64
 
 	// answerTime and pingTime are in nanoseconds since creationTime.
 	creationTime time.Time
@@ -66,6 +68,8 @@ type node struct {
 	pingTime     atomic.Int64
 	isPinging    atomic.Bool
 	isSuspected  atomic.Bool
+	// hasSlowUploads belongs to uploadRate.
+	hasSlowUploads atomic.Bool
 	// leadershipLossTime is readClock() at the last recordLeadershipLoss, or 0.
 	leadershipLossTime atomic.Int64
 	// isAdvertised is set once a route has named address. Until then it may be an alias of any node.
@@ -104,9 +108,9 @@ func (n *node) getConnection(index int) (*grpc.ClientConn, error) {
 	return n.connections[index], nil
 }
 
-// getBulkConnection returns the bulk connections in turn.
-func (n *node) getBulkConnection() (*grpc.ClientConn, error) {
-	return n.getConnection(firstBulkConnection + int(n.bulkCount.Add(1)%bulkConnectionCount))
+// chooseBulkConnection returns the indexes of the bulk connections in turn.
+func (n *node) chooseBulkConnection() int {
+	return firstBulkConnection + int(n.bulkCount.Add(1)%bulkConnectionCount)
 }
 
 func (n *node) buildDialOptions(index int) []grpc.DialOption {

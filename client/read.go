@@ -79,11 +79,21 @@ func (g *Group) Read(ctx context.Context, fromOffset uint64, options ReadOptions
 		Group: g.name, GroupId: g.id, FromOffset: fromOffset, Consistency: options.getConsistency(), MinOffset: options.MinOffset,
 		MaxRecords: uint32(min(options.MaxRecords, math.MaxInt32)), MaxBytes: uint32(min(options.MaxBytes, maxResponseBytes/2)),
 	}
-	page, err := callLog(ctx, g.client, router, readConnection, api.LogClient.Read, request)
+	page, err := g.requestPage(ctx, router, request)
 	if api.GetCode(err) == api.Code_CODE_DAMAGED && options.Address == "" && !options.Follower {
 		page, err = g.readFromFollowers(ctx, request, api.AsError(err))
 	}
 	storeMax(&g.nextOffset, page.GetNextOffset())
+	return page, err
+}
+
+func (g *Group) requestPage(ctx context.Context, router router, request *api.ReadRequest) (page *api.ReadResponse, err error) {
+	var progress readProgress
+	err = g.client.retry(ctx, router, func(ctx context.Context, target *node) (err error) {
+		defer progress.watchAttempt(ctx, target, readConnection, 0)()
+		page, err = invoke(ctx, target, readConnection, api.NewLogClient, api.LogClient.Read, request)
+		return err
+	})
 	return page, err
 }
 
@@ -158,6 +168,7 @@ type recordRead struct {
 	request     *api.ReadRecordRequest
 	destination io.Writer
 	hasher      *xxh3.Hasher128
+	progress    readProgress
 	// record is nil until the first message arrives.
 	record *api.Record
 
@@ -194,7 +205,8 @@ func (r *recordRead) confirmRecord() {
 }
 
 func (r *recordRead) attempt(ctx context.Context, target *node) error {
-	connection, err := target.getBulkConnection()
+	connectionIndex := target.chooseBulkConnection()
+	connection, err := target.getConnection(connectionIndex)
 	if err != nil {
 		return err
 	}
@@ -202,6 +214,7 @@ func (r *recordRead) attempt(ctx context.Context, target *node) error {
 	if err != nil {
 		return err
 	}
+	defer r.progress.watchAttempt(ctx, target, connectionIndex, int64(r.request.SkipBytes))()
 	var message codec.Raw
 	defer message.Free()
 	for {

@@ -22,7 +22,10 @@ func (n *node) dialSocket(ctx context.Context, index int) (net.Conn, error) {
 	n.remotes[index] = conn.RemoteAddr()
 	if index >= firstBulkConnection {
 		// This limits the queue that downloads build in the network. Nodes do the same for uploads.
-		return n.client.link.PaceReads(conn), nil
+		conn = n.client.link.PaceReads(conn)
+	}
+	if index >= firstBulkConnection || index == readConnection {
+		conn = countingConn{conn, &n.receivedBytes[index]}
 	}
 	return conn, nil
 }

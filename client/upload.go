@@ -168,7 +168,7 @@ func (u *upload) stage(ctx context.Context, target *node) (api.Log_UploadClient,
 	if err := u.turn.waitToStage(ctx); err != nil {
 		return nil, nil, err
 	}
-	connection, err := target.getBulkConnection()
+	connection, err := target.getConnection(target.chooseBulkConnection())
 	if err != nil {
 		return nil, nil, err
 	}
@@ -187,16 +187,19 @@ func (u *upload) stage(ctx context.Context, target *node) (api.Log_UploadClient,
 	}
 	u.turn.setAdmitted(true)
 	if response.GetReady() != nil {
-		if err := u.sendData(stream); err != nil {
+		rate := &uploadRate{target: target, sampleTime: time.Now()}
+		if err := u.sendData(stream, rate); err != nil {
 			return nil, nil, err
 		}
-		response, err = receiveUploadResponse(stream, target)
+		if response, err = receiveUploadResponse(stream, target); err != nil {
+			rate.recordFailure()
+		}
 	}
 	return stream, response, err
 }
 
 // sendData sends the record and the finish step. It returns only errors of the source.
-func (u *upload) sendData(stream api.Log_UploadClient) error {
+func (u *upload) sendData(stream api.Log_UploadClient, rate *uploadRate) error {
 	source, err := u.openSource()
 	if err != nil {
 		return err
@@ -204,7 +207,7 @@ func (u *upload) sendData(stream api.Log_UploadClient) error {
 	hasher := xxh3.New128()
 	sentBytes := int64(0)
 	for isLast := false; !isLast; {
-		chunk := codec.Pool{}.Get(u.chunkBytes)
+		chunk := codec.Pool{}.Get(rate.getChunkBytes(u.chunkBytes))
 		if isLast, err = readChunk(source, chunk); err != nil {
 			return newSourceError(err)
 		}
@@ -216,6 +219,7 @@ func (u *upload) sendData(stream api.Log_UploadClient) error {
 			_, _ = hasher.Write(*chunk) // It never fails.
 		}
 		sentBytes += int64(len(*chunk))
+		rate.recordChunk(len(*chunk))
 		if stream.SendMsg(codec.NewDataMessage(chunk)) != nil {
 			return nil
 		}

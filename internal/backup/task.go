@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/milvale/sidelog/internal/progress"
 )
 
 const (
@@ -82,7 +84,7 @@ func runTask(ctx context.Context, slots chan struct{}, idleTimeout time.Duration
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	return run(ctx, t)
+	return run(progress.WithReporter(ctx, t.reportProgress), t)
 }
 
 // ErrNoProgress is wrapped by the error of a group or request that timed out.

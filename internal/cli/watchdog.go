@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/milvale/sidelog/internal/progress"
 )
 
 // watchdog cancels a context when a timeout passes without progress. Unlike a
@@ -25,7 +27,8 @@ type watchdog struct {
 func startWatchdog(ctx context.Context, timeout time.Duration) (context.Context, *watchdog) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress for %v (--timeout)", timeout)) })
-	return ctx, &watchdog{timeout: timeout, cancel: cancel, timer: timer, progressTime: time.Now()}
+	w := &watchdog{timeout: timeout, cancel: cancel, timer: timer, progressTime: time.Now()}
+	return progress.WithReporter(ctx, w.reportProgress), w
 }
 
 func (w *watchdog) stop() {
