@@ -191,7 +191,7 @@ func (f *stagedFile) allocateSpace(endOffset, reservedBytes int64) error {
 	if sizeBytes == UnknownSize || sizeBytes > reservedBytes {
 		sizeBytes = reservedBytes
 	}
-	err := disk.AllocateBlocks(f.file.File, sizeBytes)
+	err := s.writeHealth.observe(func() error { return disk.AllocateBlocks(f.file.File, sizeBytes) })
 	if errors.Is(err, errors.ErrUnsupported) {
 		sizeBytes, err = endOffset, nil
 	} else {
@@ -213,7 +213,7 @@ func (f *stagedFile) syncFile(sizeBytes int64) error {
 	}
 	defer s.syncPermits.Release(1)
 	if f.allocatedBytes > sizeBytes {
-		if err := disk.TruncateFile(f.file.File, sizeBytes); err != nil {
+		if err := s.writeHealth.observe(func() error { return disk.TruncateFile(f.file.File, sizeBytes) }); err != nil {
 			return err
 		}
 		s.space.AddSideBytes(disk.RoundUpToBlock(sizeBytes) - f.accountedBytes)
@@ -223,7 +223,7 @@ func (f *stagedFile) syncFile(sizeBytes int64) error {
 		f.accountedBytes = disk.RoundUpToBlock(sizeBytes)
 	}
 	if len(f.tail) > 0 {
-		if err := f.file.writeTail(f.tail, sizeBytes-int64(len(f.tail))); err != nil {
+		if err := s.writeHealth.observe(func() error { return f.file.writeTail(f.tail, sizeBytes-int64(len(f.tail))) }); err != nil {
 			return err
 		}
 	}

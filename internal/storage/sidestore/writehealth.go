@@ -18,9 +18,12 @@ type writeHealth struct {
 	running map[*time.Time]struct{}
 	// needsProbe is set by a failed operation. isFailing is set if the probe failed too.
 	needsProbe, isFailing bool
+	// lacksSpace means that the last failed operation found no space. wasProbeFull
+	// means that the last probe found none although the space level was disk.SpaceOK.
+	lacksSpace, wasProbeFull bool
 }
 
-// observe runs one operation. A full disk has its own state, and is no failure here.
+// observe runs one operation.
 func (h *writeHealth) observe(operation func() error) error {
 	startTime := new(time.Now())
 	h.mu.Lock()
@@ -33,7 +36,9 @@ func (h *writeHealth) observe(operation func() error) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.running, startTime)
-	h.needsProbe = h.needsProbe || (err != nil && !disk.IsFull(err))
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		h.needsProbe, h.lacksSpace = true, disk.IsFull(err)
+	}
 	return err
 }
 
@@ -57,7 +62,7 @@ func (s *Store) GetStallDuration() (duration time.Duration) {
 	return duration
 }
 
-// ProbeWrites stages and discards one block if an operation has failed since the
+// ProbeWrites stages and discards a file if an operation has failed since the
 // last call. That tells a lasting failure from a single one, and notices its end.
 // It returns the error with which a lasting failure begins.
 func (s *Store) ProbeWrites(ctx context.Context) error {
@@ -65,16 +70,27 @@ func (s *Store) ProbeWrites(ctx context.Context) error {
 	h.mu.Lock()
 	isDue := h.needsProbe || h.isFailing
 	h.needsProbe = false
+	sizeBytes := disk.BlockBytes
+	if h.lacksSpace {
+		sizeBytes = ChunkBytes // The failed upload has freed its blocks, so one block would fit.
+	}
 	h.mu.Unlock()
 	if !isDue {
 		return nil
 	}
-	err := s.stageProbe(ctx)
-	if errors.Is(err, disk.ErrNoSpace) {
-		err = nil
+	var err error
+	if sizeBytes == disk.BlockBytes || s.GetSpaceLevel() == disk.SpaceOK {
+		err = s.stageProbe(ctx, sizeBytes)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	// A full disk has its own state, and is no failure here. If the space level has not
+	// followed by the second probe, the cause is one that statfs omits, such as a quota.
+	isFull := disk.IsFull(err) && s.GetSpaceLevel() == disk.SpaceOK
+	if errors.Is(err, disk.ErrNoSpace) && (!isFull || !h.wasProbeFull) {
+		err = nil
+	}
+	h.wasProbeFull = isFull
 	wasFailing := h.isFailing
 	if h.isFailing = err != nil; wasFailing {
 		return nil
@@ -82,17 +98,17 @@ func (s *Store) ProbeWrites(ctx context.Context) error {
 	return err
 }
 
-func (s *Store) stageProbe(ctx context.Context) error {
-	chunk, err := s.verifyPool.Get(ctx, disk.BlockBytes)
+func (s *Store) stageProbe(ctx context.Context, sizeBytes int) error {
+	chunk, err := s.verifyPool.Get(ctx, sizeBytes)
 	if err != nil {
 		return err
 	}
 	defer chunk.Release()
 	clear(chunk.Bytes())
-	chunk.Seal(disk.BlockBytes)
+	chunk.Seal(sizeBytes)
 	// No group has ID 0.
 	manifest := ComputeManifest([]byte("probe"), chunk.Bytes())
-	writer, err := s.Stage(StageRequest{UploadID: manifest.UploadId, SizeBytes: disk.BlockBytes, Class: scheduler.ClassQuorum})
+	writer, err := s.Stage(StageRequest{UploadID: manifest.UploadId, SizeBytes: int64(sizeBytes), Class: scheduler.ClassQuorum})
 	if err != nil {
 		return err
 	}
