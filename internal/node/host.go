@@ -44,7 +44,7 @@ func (h workerHost) Fetch(request replica.FetchRequest) {
 func (h workerHost) GetStore(storeID uint64) replica.StoreStatus {
 	peer := h.node.transport.GetPeer(storeID)
 	return replica.StoreStatus{
-		Live: peer.Live, Stalled: peer.Stalled || peer.PayloadsFail, Draining: peer.Draining, Degraded: peer.Degraded,
+		Live: peer.Live, CannotSend: peer.CannotSend, Stalled: peer.Stalled || peer.PayloadsFail, Draining: peer.Draining, Degraded: peer.Degraded,
 		ProducerLimitSteps: peer.ProducerLimitSteps,
 		Space:              disk.SpaceLevel(peer.Space),
 	}

@@ -95,6 +95,8 @@ type FetchRequest struct {
 // StoreStatus is what the failure detector knows about a store.
 type StoreStatus struct {
 	Live bool
+	// CannotSend means that none of its messages reaches this store, even if it is Live.
+	CannotSend bool
 	// Stalled means that its WAL has stopped syncing, or that it cannot store payloads.
 	Stalled  bool
 	Draining bool

@@ -188,6 +188,7 @@ func (s *Set) Watch(watcher *Watcher) {
 	default:
 		r.recordFollowerRead()
 		r.watchers = append(r.watchers, watcher)
+		r.gate.stall.observeWatcher(r)
 	}
 }
 

@@ -95,6 +95,7 @@ func (t *Transport) serveConn(conn net.Conn) error {
 
 func (p *peer) answerPings(conn net.Conn, wireVersion uint32) error {
 	for {
+		p.inboundSilentTicks.Store(0)
 		if err := conn.SetDeadline(time.Now().Add(inboundSessionTimeout)); err != nil {
 			return err
 		}

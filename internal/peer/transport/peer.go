@@ -25,6 +25,8 @@ const (
 	// and its session is replaced after sessionTimeout.
 	suspectTimeout = time.Second
 	sessionTimeout = 1400 * time.Millisecond
+	// maxInboundSilentTicks is the threshold of PeerStatus.CannotSend.
+	maxInboundSilentTicks = int64(3 * time.Second / pingInterval)
 	// idleTimeout ends the monitoring of an unused peer that SetPeers does not list.
 	idleTimeout = 30 * time.Second
 )
@@ -52,6 +54,8 @@ type peer struct {
 	isSuspected atomic.Bool
 	health      atomic.Uint32
 	clock       atomic.Pointer[clock.Observation]
+	// inboundSilentTicks counts the ticks since the peer's last handshake or ping.
+	inboundSilentTicks atomic.Int64
 	// frameStallCount counts the charged frames that ended with errFrameStalled since the last fast one.
 	frameStallCount atomic.Int32
 
@@ -123,6 +127,9 @@ func (p *peer) handleTick() {
 	}
 	if silentTime > suspectTimeout {
 		p.suspect(fmt.Errorf("no round trip for %v", suspectTimeout))
+	}
+	if p.inboundSilentTicks.Add(1) == maxInboundSilentTicks && !p.isSuspected.Load() {
+		p.transport.handler.PeerChanged(p.storeID, PeerHealthChanged)
 	}
 	s := p.session.Load()
 	switch {

@@ -51,6 +51,8 @@ type Health struct {
 // PeerStatus is the failure detector's view of a peer. No safety property may depend on it (I9).
 type PeerStatus struct {
 	Live bool
+	// CannotSend means that the peer has no working connection to this node, so none of its frames arrives.
+	CannotSend bool
 	Health
 }
 
@@ -240,7 +242,7 @@ func (t *Transport) GetPeer(store uint64) PeerStatus {
 	}
 	p := t.getOrCreatePeer(store)
 	p.markUsed()
-	return PeerStatus{Live: !p.isSuspected.Load(), Health: decodeHealth(p.health.Load())}
+	return PeerStatus{Live: !p.isSuspected.Load(), CannotSend: p.inboundSilentTicks.Load() >= maxInboundSilentTicks, Health: decodeHealth(p.health.Load())}
 }
 
 // GetAddress returns the address of store, which may be this one, or "" if it is unknown.
