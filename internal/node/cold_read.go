@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -24,10 +25,20 @@ const (
 func (r *storeReader) visitStoredRecords(ctx context.Context, groupID, first, last, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
 	coldUnixMs := r.clock.ReadAt(time.Now()).Add(-coldAge).UnixMilli()
 	remainingBytes, isDone := unscheduledReadBytes, false
-	visitPiece := func() error {
+	// A stalled visitPiece may continue after this function has returned, and must not call visit then.
+	var visitMutex sync.Mutex
+	hasReturned := false
+	defer func() {
+		visitMutex.Lock()
+		defer visitMutex.Unlock()
+		hasReturned = true
+	}()
+	visitPiece := func() (struct{}, error) {
 		isDone = true
-		return r.store.VisitRecords(groupID, first, last, offset, func(entry *logstore.Entry, record logstore.Record) bool {
-			if !visit(entry, record) {
+		return struct{}{}, r.store.VisitRecords(groupID, first, last, offset, func(entry *logstore.Entry, record logstore.Record) bool {
+			visitMutex.Lock()
+			defer visitMutex.Unlock()
+			if hasReturned || !visit(entry, record) {
 				return false
 			}
 			remainingBytes -= len(record.Data) + len(record.Metadata) + recordOverheadBytes
@@ -37,7 +48,10 @@ func (r *storeReader) visitStoredRecords(ctx context.Context, groupID, first, la
 			return isDone
 		})
 	}
-	readPiece := func() error { return r.limitRead(ctx, r.limits.records, visitPiece) }
+	readPiece := func() error {
+		_, err := readUnlessStalled(ctx, r, r.limits.records, visitPiece)
+		return err
+	}
 	err := readPiece()
 	if err == nil && !isDone {
 		// Close waits for this read, which must therefore leave the scheduler's queue when the node stops.

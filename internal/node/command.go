@@ -69,11 +69,11 @@ func (n *Node) readViewAtFence(ctx context.Context, target replica.Target, epoch
 			result.FirstOffset, result.Size = fenceOffset, logstore.Size{}
 			return nil
 		}
-		return n.reader.limitRead(ctx, n.reader.limits.truncations, func() error {
-			end, err := n.store.FindOffset(target.GroupID, view.Base, view.Applied, fenceOffset)
-			result.Size = view.Size.Subtract(view.Applied.GetSizeSince(end))
-			return err
-		})
+		end, err := n.locateOffset(ctx, view, fenceOffset)
+		if err == nil {
+			result.Size = view.Size.Subtract(view.Applied.GetSizeSince(logstore.NewPosition(end.Through)))
+		}
+		return err
 	})
 	if failure := api.AsError(err).CloneVT(); failure != nil {
 		failure.Outcome = api.Outcome_OUTCOME_UNKNOWN // The fence has committed.
@@ -109,12 +109,27 @@ func (n *Node) planTruncation(ctx context.Context, target replica.Target, before
 			err.FirstOffset, err.NextOffset = view.FirstOffset, view.Applied.NextOffset
 			return err
 		}
-		return n.reader.limitRead(ctx, n.reader.limits.truncations, func() (err error) {
-			truncation, err = n.store.PlanTruncation(target.GroupID, view.Base, view.Applied, max(beforeOffset, view.FirstOffset))
-			return err
-		})
+		truncation, err = n.locateOffset(ctx, view, max(beforeOffset, view.FirstOffset))
+		return err
 	})
 	return truncation, firstOffset, err
+}
+
+// locateOffset returns the truncation before offset. If that depends on a damaged entry, it uses another replica's copy (I13).
+func (n *Node) locateOffset(ctx context.Context, view *replica.View, offset uint64) (*pb.Truncation, error) {
+	truncation, err := readUnlessStalled(ctx, n.reader, n.reader.limits.truncations, func() (*pb.Truncation, error) {
+		return n.store.PlanTruncation(view.Descriptor.GroupId, view.Base, view.Applied, offset)
+	})
+	if damage := logstore.AsDamagedEntry(err); damage != nil {
+		n.damagedEntries.reportEntry(damage)
+		// Without a copy, err makes readView wait for a repair.
+		if entries, _ := n.fetchAppliedEntries(ctx, view, offset); len(entries) > 0 {
+			if planned := n.store.PlanTruncationFromCopy(view.Descriptor.GroupId, entries[0], offset); planned != nil {
+				return planned, nil
+			}
+		}
+	}
+	return truncation, err
 }
 
 func (n *Node) makeGroupStatus(view *replica.View, err error) (*api.GroupStatus, error) {

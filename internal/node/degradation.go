@@ -55,6 +55,10 @@ func (m *degradationMonitor) checkNode(n *Node) {
 		local.PayloadFailure = degradation.CauseDisk.FormatReason("a commit has taken more than %v", stallThreshold)
 	case n.payloadsFail.Load():
 		local.PayloadFailure = degradation.CauseWrites.FormatReason("writes of side files fail or stall")
+	case n.entryRepairer.hasReadBackFailure():
+		local.PayloadFailure = degradation.CauseWrites.FormatReason("repaired entries cannot be read back")
+	case isReadStalled(n.files):
+		local.PayloadFailure = degradation.CauseDisk.FormatReason("a read has taken more than %v", progressTimeout)
 	}
 	wasDegraded := m.GetStatus().IsDegraded()
 	switch status := m.UpdateStatus(time.Now(), local); {

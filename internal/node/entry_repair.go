@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -46,6 +47,8 @@ type entryRepairer struct {
 	settings       *settings
 
 	repairedCount atomic.Uint64
+	// readBackFailureTime is set if no entry of the last repair was readable afterwards.
+	readBackFailureTime atomic.Pointer[time.Time]
 }
 
 // repairEntries makes one attempt for each group that is due. It reports whether any damage remains.
@@ -171,10 +174,30 @@ func (r *entryRepairer) storeCopies(fromStore uint64, groups []*pb.EntryCopies) 
 	}
 	repairedCount, err := r.store.RepairEntries(r.ctx, entriesByGroup)
 	if repairedCount > 0 {
+		r.readBackEntries(entriesByGroup)
 		r.repairedCount.Add(uint64(repairedCount))
 		r.logger.Info("repaired entries", "entries", repairedCount, "groups", len(entriesByGroup), "source", r.settings.GetAddress(fromStore))
 	}
 	return errors.Join(decodeErr, err)
+}
+
+// readBackEntries tells a disk that fails every read from damage, which a repair ends.
+func (r *entryRepairer) readBackEntries(entriesByGroup map[uint64][]*logstore.Entry) {
+	for _, groupID := range slices.Sorted(maps.Keys(entriesByGroup)) {
+		for _, entry := range entriesByGroup[groupID] {
+			if logstore.AsDamagedEntry(r.store.VisitEntries(groupID, entry.Index, entry.Index, func(*logstore.Entry) bool { return false })) == nil {
+				r.readBackFailureTime.Store(nil)
+				return
+			}
+		}
+	}
+	r.readBackFailureTime.Store(new(time.Now()))
+}
+
+// hasReadBackFailure reports whether a recent repair has left all of its entries unreadable.
+func (r *entryRepairer) hasReadBackFailure() bool {
+	failureTime := r.readBackFailureTime.Load()
+	return failureTime != nil && time.Since(*failureTime) < 2*maxRepairDelay
 }
 
 // decodeCopies returns the entries before the first malformed one.

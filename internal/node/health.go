@@ -31,6 +31,7 @@ type healthMonitor struct {
 // Raft's heartbeats never touch the disk, so a stalled leader would otherwise stay leader.
 func (m *healthMonitor) checkDisk() error {
 	isStalled, level := m.writer.GetStallDuration() > stallThreshold, m.files.GetSpaceLevel()
+	m.files.GetReadMonitor().Poll()
 	payloadsFail := !m.files.CanStorePayloads(stallThreshold)
 	wasStalled, payloadsFailed := m.isStalled.Swap(isStalled), m.payloadsFail.Swap(payloadsFail)
 	if wasStalled != isStalled || payloadsFailed != payloadsFail || level != m.spaceLevel {

@@ -5,10 +5,16 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
-// progressTimeout is how long a worker's turn or a write to the main store may take before CheckProgress fails.
+// progressTimeout is how long a worker's turn, a write to the main store or a read of the disk may take before it counts as hung.
 const progressTimeout = 5 * time.Second
+
+// isReadStalled reports whether a read of the disk has run for progressTimeout. checkDisk polls the monitor in each tick.
+func isReadStalled(files *sidestore.Store) bool {
+	return time.Duration(files.GetReadMonitor().GetStalledPollCount())*replica.TickInterval >= progressTimeout
+}
 
 // CheckProgress fails if this node's replicas may be unable to apply entries or to call the notify
 // function of Watch. It waits for neither a worker nor the disk.

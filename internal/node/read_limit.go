@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -29,4 +30,36 @@ func (r *storeReader) limitRead(ctx context.Context, limit *semaphore.Weighted, 
 	defer limit.Release(1)
 	memory.WaitForCollector()
 	return read()
+}
+
+// storeReadTimeout lets a node whose read hangs hand over its leaderships before the request is retried.
+const storeReadTimeout = progressTimeout + time.Second
+
+// readUnlessStalled is limitRead, but fails if read hangs in the disk. That cannot be interrupted,
+// so read runs on another goroutine, which keeps its slot and may outlive the call.
+func readUnlessStalled[T any](ctx context.Context, r *storeReader, limit *semaphore.Weighted, read func() (T, error)) (T, error) {
+	var result, zero T
+	if !r.beginRead() {
+		return zero, r.newStoppedError(api.Refusedf)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() {
+		defer r.reads.Done()
+		done <- r.limitRead(ctx, limit, func() (err error) {
+			result, err = read()
+			return err
+		})
+	}()
+	for timeout := storeReadTimeout; ; timeout = time.Second {
+		select {
+		case err := <-done:
+			return result, err
+		case <-time.After(timeout):
+			if isReadStalled(r.files) {
+				return zero, api.Refusedf(api.Code_CODE_UNAVAILABLE, "a read of the disk of node %s has been stalled for over %s", r.address, progressTimeout)
+			}
+		}
+	}
 }

@@ -63,10 +63,8 @@ func (r *storeReader) readStore(read func() error) error {
 
 // findIndex returns the index of the entry that holds offset, or the one after the view's last.
 func (r *storeReader) findIndex(ctx context.Context, view *replica.View, offset uint64) (uint64, error) {
-	var previous logstore.Position
-	err := r.limitRead(ctx, r.limits.records, func() (err error) {
-		previous, err = r.store.FindOffset(view.Descriptor.GroupId, view.Base, view.Applied, offset)
-		return err
+	previous, err := readUnlessStalled(ctx, r, r.limits.records, func() (logstore.Position, error) {
+		return r.store.FindOffset(view.Descriptor.GroupId, view.Base, view.Applied, offset)
 	})
 	return previous.Index + 1, err
 }

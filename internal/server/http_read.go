@@ -58,7 +58,8 @@ func (r *httpRead) attempt(groupID uint64) error {
 	err := r.copyRecord(r.read, func(ctx context.Context, request *api.ReadRecordRequest, emit func(*api.ReadRecordResponse) error) error {
 		return r.log.readRecord(ctx, request, r.selectRange, emit)
 	})
-	if api.GetCode(err) == api.Code_CODE_DAMAGED {
+	// Once the record is found, CODE_UNAVAILABLE concerns only this node's copy.
+	if code := api.GetCode(err); code == api.Code_CODE_DAMAGED || (code == api.Code_CODE_UNAVAILABLE && r.record != nil && r.writeError == nil) {
 		err = r.copyFromOtherReplicas(err)
 	}
 	if errors.Is(err, errRangeNotSatisfiable) {
@@ -193,7 +194,7 @@ func (r *httpRead) writeHeaders() {
 	r.writer.WriteHeader(status)
 }
 
-// copyFromOtherReplicas continues a read whose local side file is damaged. The
+// copyFromOtherReplicas continues a read whose local side file is damaged or hangs. The
 // record is committed, so every replica's copy is identical and a follower read
 // does not weaken the consistency.
 func (r *httpRead) copyFromOtherReplicas(err error) error {

@@ -43,6 +43,10 @@ type Volume struct {
 	space   *Account
 	overlay *overlayFS
 
+	readMonitor ReadMonitor
+	// overdueReadCount counts the reads beyond readPermitTimeout, and blockingReadCount those that still hold a permit.
+	overdueReadCount, blockingReadCount atomic.Int32
+
 	goroutines                  sync.WaitGroup
 	isStopping, hasFlushBacklog atomic.Bool
 }
@@ -70,5 +74,5 @@ func (v *Volume) GetAccount() *Account { return v.space }
 // ScheduleRead runs read, which reads about sizeBytes of the main store, under a permit
 // of the queue. read must not wait for the network or for other scheduled I/O.
 func (v *Volume) ScheduleRead(ctx context.Context, class scheduler.Class, sizeBytes int64, read func() error) error {
-	return v.queue.Run(ctx, scheduler.Request{Class: class, CostBytes: RoundUpToBlock(sizeBytes)}, read)
+	return v.RunRead(ctx, scheduler.Request{Class: class, CostBytes: RoundUpToBlock(sizeBytes)}, new(atomic.Int32), read)
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // pebbleRetryInterval keeps Pebble's immediate retry of a failed flush or table read from spinning.
@@ -32,6 +34,7 @@ type failStopFS struct {
 	fail func(error)
 	// canUseSegments is Config.CanUseSegments.
 	canUseSegments func() bool
+	readMonitor    *disk.ReadMonitor
 }
 
 // runOrFail skips operation after a failure, and reports whether it ran and succeeded.
@@ -79,7 +82,7 @@ func (fs failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	return tableFile{file}, nil
+	return tableFile{file, fs.readMonitor}, nil
 }
 
 func (fs failStopFS) OpenDir(name string) (vfs.File, error) {
@@ -99,9 +102,13 @@ func (fs failStopFS) Remove(name string) error {
 
 func (fs failStopFS) Unwrap() vfs.FS { return fs.FS }
 
-type tableFile struct{ vfs.File }
+type tableFile struct {
+	vfs.File
+	monitor *disk.ReadMonitor
+}
 
 func (f tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer f.monitor.End(f.monitor.Begin())
 	count, err := f.File.ReadAt(buffer, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		time.Sleep(pebbleRetryInterval)

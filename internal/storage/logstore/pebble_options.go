@@ -28,7 +28,7 @@ func (s *Store) makePebbleOptions() *pebble.Options {
 	descriptors, _ := memory.GetDescriptorBudget() // The server reports a limit that is too low.
 	checksumFS := manifestLengthFS{tableChecksumFS{s.config.FS, s.canUseFormat4}, s.canUseFormat4}
 	options := &pebble.Options{
-		FS:                          orderedMarkerFS{failStopFS{emptyOptionsFS{checksumFS}, s.pebbleContext, s.failPebble, s.config.CanUseSegments}},
+		FS:                          orderedMarkerFS{failStopFS{emptyOptionsFS{checksumFS}, s.pebbleContext, s.failPebble, s.config.CanUseSegments, s.getReadMonitor()}},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		ErrorIfNotExists:            s.config.MustExist,
 		ReadOnly:                    s.config.ReadOnly,

@@ -52,7 +52,7 @@ func (s *Store) openSegments(directory string) (err error) {
 		CheckpointEntryCount: int(s.config.Memory.GetShareBytes(memory.MainStore) / layerEntryBytes),
 		ReadOnly:             s.config.ReadOnly, DisableMaintenance: s.config.DisableMaintenance,
 		GetFailure: s.getFailure, Fail: func(err error) { _ = s.fail(markDamage(err)) },
-		GetSpace: s.getSpace, ScheduleRead: s.scheduleRewriteRead,
+		GetSpace: s.getSpace, ScheduleRead: s.scheduleRewriteRead, ReadMonitor: s.getReadMonitor(),
 		CanWriteSummaries: func() bool { return s.config.CanUseFormat3 != nil && s.config.CanUseFormat3() },
 		CanWriteTailFile:  s.canUseFormat4,
 		OnRowsDropped:     func(sizeBytes int64) { s.droppedBytes.Add(sizeBytes) },
@@ -104,7 +104,7 @@ func (s *Store) scheduleRewriteRead(ctx context.Context, sizeBytes int64, read f
 	if s.config.Files == nil {
 		return read()
 	}
-	return s.config.Files.GetQueue().Run(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: sizeBytes}, read)
+	return s.config.Files.ScheduleRead(ctx, scheduler.ClassMaintenance, sizeBytes, read)
 }
 
 // activateSegments switches to the segment log as soon as the configuration allows it.
@@ -217,4 +217,11 @@ func (s *Store) visitPebbleAndSegments(view *segmentlog.View, first, last uint64
 		}
 	}
 	return view.Visit(first, last, visit)
+}
+
+func (s *Store) getReadMonitor() *disk.ReadMonitor {
+	if s.config.Files == nil {
+		return nil
+	}
+	return s.config.Files.GetReadMonitor()
 }

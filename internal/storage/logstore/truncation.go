@@ -20,6 +20,23 @@ func (s *Store) PlanTruncation(groupID uint64, base, applied Position, beforeOff
 	return truncation, err
 }
 
+// PlanTruncationFromCopy is PlanTruncation with another replica's copy of an applied entry.
+// It returns nil unless entry holds the record at beforeOffset, and the stored log has its term.
+func (s *Store) PlanTruncationFromCopy(groupID uint64, entry *Entry, beforeOffset uint64) *pb.Truncation {
+	through, isKnown := entry.derivePrevious()
+	skippedBytes, err := entry.sumBytesBefore(beforeOffset)
+	log, _ := s.loadState(s.reader, groupID) // The caller reports the damaged entry instead.
+	if !isKnown || err != nil || log == nil || beforeOffset < max(through.NextOffset, entry.GetTrimmedEnd()) || beforeOffset >= entry.NextOffset {
+		return nil
+	}
+	log.last = entry.Position
+	storedTerm, _ := log.GetTerm(entry.Index)
+	if through.Term, isKnown = log.GetTerm(through.Index); !isKnown || storedTerm != entry.Term {
+		return nil
+	}
+	return &pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: through.Index, Through: through.ToProto(), SkippedBytes: skippedBytes}
+}
+
 // locateTruncation returns the base, the first offset and the skipped bytes after a truncation.
 // It reads the store unless PlanTruncation planned it, and no later one has overtaken it.
 func (l *Log) locateTruncation(truncation *pb.Truncation) (base Position, firstOffset, skippedBytes uint64, err error) {

@@ -15,6 +15,12 @@ type handle struct {
 	vfs.File
 	// referenceCount includes the cache's own reference.
 	referenceCount int
+	monitor        *disk.ReadMonitor
+}
+
+func (h *handle) ReadAt(buffer []byte, offset int64) (int, error) {
+	defer h.monitor.End(h.monitor.Begin())
+	return h.File.ReadAt(buffer, offset)
 }
 
 // handleKey names a segment's handle. One with readsDevice bypasses the page cache.
@@ -26,6 +32,7 @@ type handleKey struct {
 // handleCache evicts at random.
 type handleCache struct {
 	fs       vfs.FS
+	monitor  *disk.ReadMonitor
 	maxCount int
 	mutex    sync.Mutex
 	handles  map[handleKey]*handle
@@ -68,6 +75,7 @@ func (c *handleCache) acquire(s *segment, readsDevice bool) (*handle, error) {
 		return h, nil
 	}
 	c.mutex.Unlock()
+	defer c.monitor.End(c.monitor.Begin())
 	file, err := openSegment(c.fs, s, vfs.RandomReadsOption)
 	if err != nil {
 		return nil, err
@@ -84,7 +92,7 @@ func (c *handleCache) acquire(s *segment, readsDevice bool) (*handle, error) {
 		}
 		c.evictLocked(other)
 	}
-	c.handles[key] = &handle{File: file, referenceCount: 2}
+	c.handles[key] = &handle{File: file, referenceCount: 2, monitor: c.monitor}
 	return c.handles[key], nil
 }
 

@@ -28,6 +28,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/slotfile"
 )
 
@@ -76,6 +77,8 @@ type Config struct {
 	GetSpace func() Space
 	// Ballast may be nil.
 	Ballast Ballast
+	// ReadMonitor, if set, observes the reads of entries.
+	ReadMonitor *disk.ReadMonitor
 	// ScheduleRead runs read, a read of the disk for a rewrite, when the disk has room for it.
 	ScheduleRead func(ctx context.Context, sizeBytes int64, read func() error) error
 	// OnRowsDropped receives the size of the deleted rows, which stay in the DB until a compaction.
@@ -167,7 +170,7 @@ func Open(config Config) (*Log, error) {
 		config: config, reader: config.DB, active: newLayer(0), segments: map[uint64]*segment{}, viewCounts: map[viewScope]int{},
 		writerToken: make(token, 1), publishToken: make(token, 1), maintenanceToken: make(token, 1),
 		maintenanceSignal: make(chan struct{}, 1), stopMaintenance: func() {}, validator: commitValidator{},
-		handles: handleCache{fs: config.FS, maxCount: config.MaxOpenFileCount, handles: map[handleKey]*handle{}},
+		handles: handleCache{fs: config.FS, monitor: config.ReadMonitor, maxCount: config.MaxOpenFileCount, handles: map[handleKey]*handle{}},
 	}
 	if err := l.recoverState(); err != nil {
 		return nil, errors.Join(err, l.Close())

@@ -3,6 +3,7 @@ package sidestore
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
@@ -45,6 +46,8 @@ type payloadState struct {
 	reads       []*chunkSource
 	// cacheExpiryTime is when reads stop using the page cache. It is zero for a file that was written with O_DIRECT.
 	cacheExpiryTime time.Time
+	// overdueReadCount belongs to disk.Volume.RunRead.
+	overdueReadCount atomic.Int32
 }
 
 // link is one (index, term) name of a payload.

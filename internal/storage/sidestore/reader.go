@@ -140,6 +140,7 @@ func (c *chunkSource) openFile() error {
 	// Verify must read what the device holds.
 	c.isCached = c.class != scheduler.ClassScrub && time.Now().Before(state.cacheExpiryTime)
 	return s.runIOLocked(&state.busy, func() error {
+		defer s.GetReadMonitor().End(s.GetReadMonitor().Begin())
 		if err := s.checkFileSize(c.name, state.manifest); err != nil {
 			return err
 		}
@@ -174,6 +175,8 @@ func (c *chunkSource) useFile(read func() error) error {
 	c.fileReads.Add(1)
 	c.fileMutex.Unlock()
 	defer c.fileReads.Done()
+	monitor := c.payload.store.GetReadMonitor()
+	defer monitor.End(monitor.Begin())
 	return read()
 }
 
@@ -183,7 +186,7 @@ func (c *chunkSource) readFile(ctx context.Context, chunk *Chunk, offset int64) 
 		return nil
 	}
 	request := scheduler.Request{Class: c.class, GroupID: c.payload.state.key.groupID, CostBytes: disk.RoundUpToBlock(int64(len(chunk.Bytes())))}
-	return c.payload.store.GetQueue().Run(ctx, request, func() error {
+	return c.payload.store.RunRead(ctx, request, &c.payload.state.overdueReadCount, func() error {
 		return c.useFile(func() error { return c.file.readChunk(chunk, offset) })
 	})
 }
