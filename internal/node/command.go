@@ -115,14 +115,17 @@ func (n *Node) planTruncation(ctx context.Context, target replica.Target, before
 	return truncation, firstOffset, err
 }
 
-// locateOffset returns the truncation before offset. If that depends on a damaged entry, it uses another replica's copy (I13).
+// locateOffset returns the truncation before offset. If that depends on a damaged entry or a stalled read, it uses another replica's copy (I13).
 func (n *Node) locateOffset(ctx context.Context, view *replica.View, offset uint64) (*pb.Truncation, error) {
 	truncation, err := readUnlessStalled(ctx, n.reader, n.reader.limits.truncations, func() (*pb.Truncation, error) {
 		return n.store.PlanTruncation(view.Descriptor.GroupId, view.Base, view.Applied, offset)
 	})
-	if damage := logstore.AsDamagedEntry(err); damage != nil {
+	damage := logstore.AsDamagedEntry(err)
+	if damage != nil {
 		n.damagedEntries.reportEntry(damage)
-		// Without a copy, err makes readView wait for a repair.
+	}
+	if damage != nil || isStalledReadError(err) {
+		// Without a copy, damage makes readView wait for a repair.
 		if entries, _ := n.fetchAppliedEntries(ctx, view, offset); len(entries) > 0 {
 			if planned := n.store.PlanTruncationFromCopy(view.Descriptor.GroupId, entries[0], offset); planned != nil {
 				return planned, nil

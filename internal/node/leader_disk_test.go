@@ -103,7 +103,13 @@ func TestLeaderWhoseSegmentReadsHangAnswersAndHandsOver(t *testing.T) {
 		g, records := c.createColdGroup()
 		impaired := g.getLeader()
 		impaired.setDiskFault(faultfs.OperationRead, "segment-*", "")
-		requireUnavailableWithin(t, 8*time.Second, g.startRead(impaired, 2, api.Consistency_CONSISTENCY_FOLLOWER))
+		result := g.startRead(impaired, 2, api.Consistency_CONSISTENCY_FOLLOWER)
+		time.Sleep(7 * time.Second)
+		require.Len(t, result, 1, "the read must end")
+		require.NoError(t, <-result)
+		data, err := g.readRecord(impaired, 3, api.Consistency_CONSISTENCY_FOLLOWER)
+		require.NoError(t, err)
+		require.Equal(t, records[3], data)
 		waitUntil(t, "the leader hands over", func() bool { return g.getLeader() != impaired })
 		g.truncateBefore(2)
 		impaired.setFaults(faultfs.Faults{})
@@ -112,14 +118,36 @@ func TestLeaderWhoseSegmentReadsHangAnswersAndHandsOver(t *testing.T) {
 	})
 }
 
+func TestSegmentReadsThatHangOnAllNodesStopNoAppend(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, _ := c.createColdGroup()
+		for _, n := range c.nodes {
+			n.setDiskFault(faultfs.OperationRead, "segment-*", "")
+		}
+		requireUnavailableWithin(t, time.Minute, g.startRead(g.getLeader(), 2, api.Consistency_CONSISTENCY_FOLLOWER))
+		time.Sleep(time.Minute)
+		term := g.getSummary(g.getLeader()).Term
+		time.Sleep(2 * time.Minute)
+		require.NoError(t, g.tryUpload(g.getLeader()))
+		require.Equal(t, term, g.getSummary(g.getLeader()).Term, "the leadership must settle")
+	})
+}
+
 func TestLeaderWithUnreadableSegmentsTruncates(t *testing.T) {
+	t.Parallel()
+	t.Run("EIO", func(t *testing.T) { checkTruncationWithReadFault(t, "EIO") })
+	t.Run("Stall", func(t *testing.T) { checkTruncationWithReadFault(t, "") })
+}
+
+func checkTruncationWithReadFault(t *testing.T, errorName string) {
 	runDamageTest(t, func(t *testing.T, c *testCluster) {
 		g, records := c.createColdGroup()
 		impaired := g.getLeader()
 		// With one peer the leader cannot become degraded.
 		c.listOthers(impaired)[0].stop()
 		time.Sleep(sweepTime)
-		impaired.setDiskFault(faultfs.OperationRead, "segment-*", "EIO")
+		impaired.setDiskFault(faultfs.OperationRead, "segment-*", errorName)
 		g.truncateBefore(2)
 		impaired.setFaults(faultfs.Faults{})
 		c.listOthers(impaired)[0].start()

@@ -120,7 +120,7 @@ func newNotWrittenError(view *replica.View, offset uint64) error {
 
 // visitRecords visits the view's records from offset on, until visit returns
 // false. The arguments of visit are valid only during the call. It may end early
-// at a damaged entry, but never before the first record.
+// at a damaged entry or a stalled read, but never before the first record.
 func (r *recordReader) visitRecords(ctx context.Context, view *replica.View, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
 	if offset < view.FirstOffset {
 		return newTruncatedError(view, offset)
@@ -136,18 +136,22 @@ func (r *recordReader) visitRecords(ctx context.Context, view *replica.View, off
 			return visit(entry, record)
 		})
 	}
-	damage := logstore.AsDamagedEntry(err)
-	if damage == nil {
+	if damage := logstore.AsDamagedEntry(err); damage != nil {
+		r.reader.damagedEntries.reportEntry(damage)
+	} else if !isStalledReadError(err) {
 		return err
 	}
-	if r.reader.damagedEntries.reportEntry(damage); hasVisited {
+	if hasVisited {
 		return nil
 	}
-	entries, err := r.fetchAppliedEntries(ctx, view, offset)
-	if err != nil {
+	switch entries, fetchErr := r.fetchAppliedEntries(ctx, view, offset); {
+	case fetchErr == nil:
+		return visitLoadedRecords(entries, offset, visit)
+	case isStalledReadError(err):
 		return err
+	default:
+		return fetchErr
 	}
-	return visitLoadedRecords(entries, offset, visit)
 }
 
 // visitLoadedRecords is visitRecords for consecutive entries in memory.

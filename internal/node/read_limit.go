@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -35,6 +36,13 @@ func (r *storeReader) limitRead(ctx context.Context, limit *semaphore.Weighted, 
 // storeReadTimeout lets a node whose read hangs hand over its leaderships before the request is retried.
 const storeReadTimeout = progressTimeout + time.Second
 
+// stalledReadError is the refusal of readUnlessStalled.
+type stalledReadError struct{ error }
+
+func (e stalledReadError) Unwrap() error { return e.error }
+
+func isStalledReadError(err error) bool { return errors.As(err, &stalledReadError{}) }
+
 // readUnlessStalled is limitRead, but fails if read hangs in the disk. That cannot be interrupted,
 // so read runs on another goroutine, which keeps its slot and may outlive the call.
 func readUnlessStalled[T any](ctx context.Context, r *storeReader, limit *semaphore.Weighted, read func() (T, error)) (T, error) {
@@ -58,7 +66,7 @@ func readUnlessStalled[T any](ctx context.Context, r *storeReader, limit *semaph
 			return result, err
 		case <-time.After(timeout):
 			if isReadStalled(r.files) {
-				return zero, api.Refusedf(api.Code_CODE_UNAVAILABLE, "a read of the disk of node %s has been stalled for over %s", r.address, progressTimeout)
+				return zero, stalledReadError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "a read of the disk of node %s has been stalled for over %s", r.address, progressTimeout)}
 			}
 		}
 	}
