@@ -20,25 +20,32 @@ const (
 	coldPieceBytes = 256 << 10
 )
 
-// visitStoredRecords is logstore.Store.VisitRecords with long runs of cold entries under the disk
-// scheduler. It waits between two calls of the store, so it holds no iterator meanwhile.
+// visitStoredRecords is visitScheduledRecords within runUnlessStalled. It never calls visit after its return.
 func (r *storeReader) visitStoredRecords(ctx context.Context, groupID, first, last, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
+	var mutex sync.Mutex
+	hasReturned := false
+	_, err := runUnlessStalled(ctx, r, func(ctx context.Context) (struct{}, error) {
+		return struct{}{}, r.visitScheduledRecords(ctx, groupID, first, last, offset, func(entry *logstore.Entry, record logstore.Record) bool {
+			mutex.Lock()
+			defer mutex.Unlock()
+			return !hasReturned && visit(entry, record)
+		})
+	})
+	mutex.Lock()
+	defer mutex.Unlock()
+	hasReturned = true
+	return err
+}
+
+// visitScheduledRecords is logstore.Store.VisitRecords with long runs of cold entries under the disk
+// scheduler. It waits between two calls of the store, so it holds no iterator meanwhile.
+func (r *storeReader) visitScheduledRecords(ctx context.Context, groupID, first, last, offset uint64, visit func(*logstore.Entry, logstore.Record) bool) error {
 	coldUnixMs := r.clock.ReadAt(time.Now()).Add(-coldAge).UnixMilli()
 	remainingBytes, isDone := unscheduledReadBytes, false
-	// A stalled visitPiece may continue after this function has returned, and must not call visit then.
-	var visitMutex sync.Mutex
-	hasReturned := false
-	defer func() {
-		visitMutex.Lock()
-		defer visitMutex.Unlock()
-		hasReturned = true
-	}()
-	visitPiece := func() (struct{}, error) {
+	visitPiece := func() error {
 		isDone = true
-		return struct{}{}, r.store.VisitRecords(groupID, first, last, offset, func(entry *logstore.Entry, record logstore.Record) bool {
-			visitMutex.Lock()
-			defer visitMutex.Unlock()
-			if hasReturned || !visit(entry, record) {
+		return r.store.VisitRecords(groupID, first, last, offset, func(entry *logstore.Entry, record logstore.Record) bool {
+			if !visit(entry, record) {
 				return false
 			}
 			remainingBytes -= len(record.Data) + len(record.Metadata) + recordOverheadBytes
@@ -48,10 +55,7 @@ func (r *storeReader) visitStoredRecords(ctx context.Context, groupID, first, la
 			return isDone
 		})
 	}
-	readPiece := func() error {
-		_, err := readUnlessStalled(ctx, r, r.limits.records, visitPiece)
-		return err
-	}
+	readPiece := func() error { return r.limitRead(ctx, r.limits.records, visitPiece) }
 	err := readPiece()
 	if err == nil && !isDone {
 		// Close waits for this read, which must therefore leave the scheduler's queue when the node stops.

@@ -240,7 +240,7 @@ func TestAppliedEntryWithoutAnIntactCopyFailsOnlyItsOwnReads(t *testing.T) {
 	})
 }
 
-func TestTruncationInsideADamagedEntryWaitsForItsRepair(t *testing.T) {
+func TestTruncationInsideADamagedEntryStartsItsRepair(t *testing.T) {
 	runDamageTest(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()
 		require.Nil(t, (<-g.startAppend(c.nodes[0], g.makeRecord(0), g.makeRecord(1))).Error)
@@ -248,6 +248,8 @@ func TestTruncationInsideADamagedEntryWaitsForItsRepair(t *testing.T) {
 		c.nodes[0].damageEntries(g.makeRecord(0))
 		g.truncateBefore(1)
 		g.requireRecordsOnAll(1, g.makeRecord(1), g.makeRecord(2))
+		time.Sleep(damagedReadDelay)
+		require.EqualValues(t, 1, c.nodes[0].GetStatus().RepairedEntryCount)
 	})
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/internal/pb"
@@ -14,6 +15,7 @@ func (n *Node) startMaintenance() {
 	n.degradation.startTasks(n)
 	n.runPeriodically("clock check", 2*replica.TickInterval, n.clocks.checkSkew)
 	n.runPeriodically("update of the peer list", time.Second, n.updatePeers)
+	n.runPeriodically("check of inbound connections", 2*replica.TickInterval, n.newInboundCheck())
 	n.runPeriodically("probe of side file writes", time.Second, func() error { return n.files.ProbeWrites(n.ctx) })
 	n.runPeriodically("compaction", logstore.CompactorInterval, n.newCompactor())
 	n.runPeriodically("trimming of truncated records", logstore.TrimInterval, n.newTrimmer())
@@ -35,6 +37,23 @@ func (n *Node) startMaintenance() {
 func (n *Node) updatePeers() error {
 	n.transport.SetPeers(n.listPeers())
 	return nil
+}
+
+// newInboundCheck returns a step that wakes the replicas once a live peer cannot send to them, so that their watchers fail.
+func (n *Node) newInboundCheck() func() error {
+	var reportedIDs []uint64
+	return func() error {
+		var storeIDs []uint64
+		for _, storeID := range n.listPeers() {
+			if peer := n.transport.GetPeer(storeID); peer.Live && peer.CannotSend {
+				if storeIDs = append(storeIDs, storeID); !slices.Contains(reportedIDs, storeID) {
+					n.workers.reportStoreEvent(storeID, replica.StoreChanged)
+				}
+			}
+		}
+		reportedIDs = storeIDs
+		return nil
+	}
 }
 
 // newCompactor returns a step that frees the space of truncated inline records and of deleted rows.

@@ -36,16 +36,27 @@ func (r *storeReader) limitRead(ctx context.Context, limit *semaphore.Weighted, 
 // storeReadTimeout lets a node whose read hangs hand over its leaderships before the request is retried.
 const storeReadTimeout = progressTimeout + time.Second
 
-// stalledReadError is the refusal of readUnlessStalled.
+// stalledReadError is the refusal of runUnlessStalled.
 type stalledReadError struct{ error }
 
 func (e stalledReadError) Unwrap() error { return e.error }
 
 func isStalledReadError(err error) bool { return errors.As(err, &stalledReadError{}) }
 
-// readUnlessStalled is limitRead, but fails if read hangs in the disk. That cannot be interrupted,
-// so read runs on another goroutine, which keeps its slot and may outlive the call.
+// readUnlessStalled is limitRead within runUnlessStalled. A hung read keeps its slot.
 func readUnlessStalled[T any](ctx context.Context, r *storeReader, limit *semaphore.Weighted, read func() (T, error)) (T, error) {
+	return runUnlessStalled(ctx, r, func(ctx context.Context) (result T, err error) {
+		err = r.limitRead(ctx, limit, func() (err error) {
+			result, err = read()
+			return err
+		})
+		return result, err
+	})
+}
+
+// runUnlessStalled fails if read hangs in the disk. That cannot be interrupted,
+// so read runs on another goroutine, which may outlive the call.
+func runUnlessStalled[T any](ctx context.Context, r *storeReader, read func(context.Context) (T, error)) (T, error) {
 	var result, zero T
 	if !r.beginRead() {
 		return zero, r.newStoppedError(api.Refusedf)
@@ -55,10 +66,9 @@ func readUnlessStalled[T any](ctx context.Context, r *storeReader, limit *semaph
 	done := make(chan error, 1)
 	go func() {
 		defer r.reads.Done()
-		done <- r.limitRead(ctx, limit, func() (err error) {
-			result, err = read()
-			return err
-		})
+		var err error
+		result, err = read(ctx)
+		done <- err
 	}()
 	for timeout := storeReadTimeout; ; timeout = time.Second {
 		select {

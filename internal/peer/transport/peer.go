@@ -128,9 +128,7 @@ func (p *peer) handleTick() {
 	if silentTime > suspectTimeout {
 		p.suspect(fmt.Errorf("no round trip for %v", suspectTimeout))
 	}
-	if p.inboundSilentTicks.Add(1) == maxInboundSilentTicks && !p.isSuspected.Load() {
-		p.transport.handler.PeerChanged(p.storeID, PeerHealthChanged)
-	}
+	p.inboundSilentTicks.Add(1)
 	s := p.session.Load()
 	switch {
 	case s == nil:

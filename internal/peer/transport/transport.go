@@ -51,7 +51,7 @@ type Health struct {
 // PeerStatus is the failure detector's view of a peer. No safety property may depend on it (I9).
 type PeerStatus struct {
 	Live bool
-	// CannotSend means that the peer has no working connection to this node, so none of its frames arrives.
+	// CannotSend means that the peer has no working connection to this node, so none of its frames arrives. No PeerEvent reports it.
 	CannotSend bool
 	Health
 }
