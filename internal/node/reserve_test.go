@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
@@ -122,14 +123,8 @@ func TestLeaderWithALowReserveHandsOverToAFollowerThatRefusesWrites(t *testing.T
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()
+		fillToLevel(disk.SpaceWritesRefused, c.nodes...)
 		leader := g.getLeader()
-		for freeBytes := int64(1 << 20); leader.files.GetSpaceLevel() < disk.SpaceWritesRefused; freeBytes = freeBytes * 7 / 8 {
-			for _, n := range c.nodes {
-				n.setFaults(faultfs.Faults{FreeBytes: new(freeBytes)})
-			}
-			time.Sleep(2 * time.Second)
-		}
-		leader = g.getLeader()
 		leader.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
 		defer leader.setFaults(faultfs.Faults{})
 		for leader.files.GetSpaceLevel() < disk.SpaceReserveLow {
@@ -154,5 +149,29 @@ func TestCursorPassesASideFileOnTheLastReserve(t *testing.T) {
 		}
 		requireCode(t, api.Code_CODE_DISK_FULL, g.repeatFence(20_000))
 		require.NoError(t, g.executeAtLeader(&api.CommandRequest{Command: &api.CommandRequest_SetCursor{SetCursor: &api.SetCursor{Name: "reader", Offset: 1}}}))
+	}, withTinyReserve)
+}
+
+func fillToLevel(level disk.SpaceLevel, nodes ...*testNode) {
+	for freeBytes := int64(1 << 30); nodes[0].files.GetSpaceLevel() < level; freeBytes = freeBytes * 7 / 8 {
+		for _, n := range nodes {
+			n.setFaults(faultfs.Faults{FreeBytes: new(freeBytes)})
+		}
+		time.Sleep(2 * time.Second)
+	}
+	require.Equal(nodes[0].cluster.t, level, nodes[0].files.GetSpaceLevel())
+}
+
+func TestExhaustedMetaLeaderHandsOverToAFollowerThatRefusesWrites(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.nextGroupID = replica.MetaGroupID
+		g := c.createGroup()
+		fillToLevel(disk.SpaceWritesRefused, c.nodes...)
+		fillToLevel(disk.SpaceExhausted, g.getLeader())
+		waitUntil(t, "the meta group accepts an append", func() bool {
+			_, err := g.tryAppend([]byte("change"), nil)
+			return err == nil
+		})
 	}, withTinyReserve)
 }

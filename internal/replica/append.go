@@ -205,7 +205,7 @@ func (a *Append) checkResources(s *sequencer) *api.Error {
 // level. If only the leader is full, it requests a leadership transfer to a store of the required priority.
 func (s *sequencer) checkSpace(level disk.SpaceLevel, required leaderPriority) *api.Error {
 	if s.log.GroupID() == MetaGroupID {
-		level = disk.SpaceExhausted
+		level, required = disk.SpaceExhausted, priorityWritesRefused
 	}
 	var fullStore uint64
 	hasQuorum := s.members.hasQuorum(func(storeID uint64) bool {

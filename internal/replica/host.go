@@ -115,6 +115,7 @@ const (
 	priorityStalled
 	priorityDraining
 	priorityReserveLow
+	priorityExhausted
 	priorityWritesRefused
 	priorityImportsRefused
 	priorityDegraded
@@ -131,7 +132,9 @@ func (s StoreStatus) getLeaderPriority() leaderPriority {
 		return priorityDraining
 	case s.Space >= disk.SpaceReserveLow:
 		return priorityReserveLow
-	case s.Space >= disk.SpaceWritesRefused:
+	case s.Space == disk.SpaceExhausted:
+		return priorityExhausted
+	case s.Space == disk.SpaceWritesRefused:
 		return priorityWritesRefused
 	case s.Space == disk.SpaceImportsRefused:
 		return priorityImportsRefused

@@ -14,7 +14,7 @@ func (s *sequencer) checkReserve(command *pb.Command) *api.Error {
 	if s.log.GroupID() == MetaGroupID || s.mayUseReserve(command) {
 		return nil
 	}
-	return s.checkSpace(disk.SpaceReserveLow, priorityWritesRefused)
+	return s.checkSpace(disk.SpaceReserveLow, priorityExhausted)
 }
 
 // mayUseReserve reports whether command can lead to a truncation, or cannot be repeated.
