@@ -70,6 +70,9 @@ func (g *groupPlan) resolveGroup(ctx context.Context) (err error) {
 			g.group, err = g.client.CreateGroup(ctx, g.name, g.options.ReplicaCount)
 		case route.Error != nil:
 			err = route.Error
+		case g.options.CreateGroups && !isConfirmed(route):
+			// A creation would occupy one of the maxGroupChecks until its timeout, whereas lookups are batched.
+			g.lookup, g.lookupFailure = g.client.resolver.enqueue([]string{g.name}), "the meta group is unavailable, which an import needs only if it may create groups"
 		case g.options.CreateGroups:
 			g.group, err = g.retainGroup(ctx, route)
 		default:
