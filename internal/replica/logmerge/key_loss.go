@@ -22,6 +22,8 @@ type keyLossCounter struct {
 	lastTimeUnixMs int64
 	// pinnedCount counts the unexpired batches that have a pinned record. They start below pinnedEndOffset.
 	pinnedCount, pinnedEndOffset uint64
+	// hasUncountedPins means that the state's PinnedCounts omit some pinned records: restored ones, or the later batches of a stream.
+	hasUncountedPins bool
 	// Of the sequences in gaps, missingCount are not known to be prunable, and lostCount are known not to be.
 	gapCount, missingCount, lostCount uint64
 }
@@ -31,6 +33,7 @@ func (m *merger) newKeyLossCounter() *keyLossCounter {
 	wasRecovered := len(m.log.Group.GetAncestorGroupIds()) > 0 || len(state.GetKeptLogs()) > 0 || state.GetOriginalGroupId() != 0
 	return &keyLossCounter{
 		log: m.log, timeUnixMs: max(state.GetTimeUnixMs(), m.timeUnixMs),
+		hasUncountedPins:  state.GetRestore() != nil || wasRecovered, // A recovery forgets a restore.
 		evictableSequence: max(state.GetKeyCount()+m.unappliedKeyCount, replica.MaxKeyCount) - replica.MaxKeyCount,
 		isLogComplete: !wasRecovered && !m.hasReplacedEntry && len(m.Report.LostOffsets) == 0 && m.Report.LostEntryCount == 0 &&
 			m.last.Index >= max(m.log.LastIndex, state.GetIndex()),
@@ -49,6 +52,7 @@ func (c *keyLossCounter) isWithinKeyLifetime(timeUnixMs int64) bool {
 func (c *keyLossCounter) observeRecord(record *pb.KeyRecord) {
 	offset := record.Result.GetOffset()
 	c.lastOffset, c.lastTimeUnixMs = max(c.lastOffset, offset), max(c.lastTimeUnixMs, record.TimeUnixMs)
+	c.hasUncountedPins = c.hasUncountedPins || record.StreamRun != nil
 	if record.Pinned && offset >= c.pinnedEndOffset && c.isPinnedDay(record.TimeUnixMs/dayMs) {
 		c.pinnedCount, c.pinnedEndOffset = c.pinnedCount+1, offset+1
 	}
@@ -81,6 +85,9 @@ func (c *keyLossCounter) countLosses() (missingKeyCount, lostKeyCount uint64) {
 		}
 	}
 	lostKeyCount = max(c.lostCount, min(c.gapCount, expectedCount-min(expectedCount, c.pinnedCount)))
+	if c.hasUncountedPins {
+		c.missingCount = c.gapCount
+	}
 	if missingKeyCount = max(c.missingCount, lostKeyCount); !c.isLogComplete {
 		return missingKeyCount, 0
 	}
