@@ -14,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // replaceWithEmptyNodes restarts the nodes without their data.
@@ -194,4 +195,34 @@ func TestBackupAcceptsATruncatedGroupThatWasRecoveredFromADeposedLeader(t *testi
 	require.Equal(t, "saved\nlast\n", sh.run("read", "g"))
 	sh.run("truncate", "g", "--before", "2")
 	sh.run("backup", directory)
+}
+
+func TestBackupAcceptsGroupsThatChangedAroundARecovery(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	directory := t.TempDir()
+	sh.run("group", "create", "deleted", "restored")
+	sh.withInput("saved").run("append", "restored")
+	sh.run("truncate", "restored", "--before", "1")
+	sh.run("backup", directory)
+	sh.run("group", "delete", "restored")
+	sh.run("restore", directory, "restored")
+	waitForReplicas(t, sh, "deleted")
+	waitForReplicas(t, sh, "restored")
+	sh.waitForVerify()
+	replaceWithEmptyNodes(t, cluster.Nodes[1:]...)
+	sh.run("recover", "meta", "--accept-data-loss")
+	sh.run("recover", "group", "--all", "--accept-data-loss")
+	sh.run("group", "delete", "deleted")
+
+	_, stderr, _ := sh.tryRun("backup", directory)
+	for name, refusal := range map[string]string{"deleted": "the recovered meta group does not list it", "restored": "may lack its records"} {
+		t.Run(name, func(t *testing.T) {
+			var violation error
+			if strings.Contains(stderr, refusal) {
+				violation = errors.New(stderr)
+			}
+			knownbug.ExpectFailure(t, "The first backup after a recovery can refuse a group that has lost nothing", violation)
+		})
+	}
 }
