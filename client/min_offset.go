@@ -41,22 +41,21 @@ func (p *pipeline) needsOffset(b *batch) bool {
 	return !b.isUnknown && !b.settings.isKeyed() && !p.group.hasRecentOffset()
 }
 
-// startOffsetRefresh runs refreshOffset for p.unsent, with the context of a call that has not expired.
+// startOffsetRefresh uses no call's context, because the oldest call of a backlog has less than a round trip left.
 func (p *pipeline) startOffsetRefresh() {
-	for _, call := range p.unsent.calls {
-		if p.group.client.checkContext(call.ctx, nil) != nil {
-			continue
-		}
-		p.isRefreshingOffset = true
-		go func() {
-			_ = p.group.refreshOffset(call.ctx, offsetRouter{p.group.newLeaderRouter(), p}) // The sweeper fails an expired call.
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			p.isRefreshingOffset = false
-			p.schedule()
-		}()
+	if p.group.client.isClosed() {
 		return
 	}
+	p.isRefreshingOffset = true
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), maxOffsetAge)
+		defer cancel()
+		_ = p.group.refreshOffset(ctx, offsetRouter{p.group.newLeaderRouter(), p}) // schedule repeats it while a call waits.
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.isRefreshingOffset = false
+		p.schedule()
+	}()
 }
 
 // offsetRouter gives a pipeline the failures of its refreshOffset, which an expired call reports.

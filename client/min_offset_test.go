@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"context"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -24,4 +27,24 @@ func TestFirstAppendIsRetriedAfterOtherProducersExpired(t *testing.T) {
 	hooks := streamHooks{method: api.Log_AppendStream_FullMethodName, beforeSend: failOnce(matchAny)}
 	require.EqualValues(t, producerCount, f.append(f.reopen(group, hooks.buildConfig()), "first").Offset)
 	require.EqualValues(t, producerCount+1, f.getStatus(group).NextOffset)
+}
+
+func TestOffsetRefreshOutlivesTheCallThatStartedIt(t *testing.T) {
+	f := startFixture(t, devcluster.Config{})
+	firstCtx, cancelFirst := context.WithCancel(f.ctx)
+	refreshErrors := make(chan error, 1)
+	var firstRefresh sync.Once
+	intercept := func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if method == api.Log_GetGroup_FullMethodName {
+			firstRefresh.Do(func() {
+				cancelFirst()
+				refreshErrors <- ctx.Err()
+			})
+		}
+		return invoke(ctx, method, request, response, conn, options...)
+	}
+	group := f.reopen(f.createGroup(), client.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(intercept)}})
+	group.AppendAsync(firstCtx, []byte("first"), func(client.AppendResult, error) {})
+	require.NoError(t, <-refreshErrors)
+	f.append(group, "second")
 }
