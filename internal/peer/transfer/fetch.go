@@ -20,10 +20,12 @@ var errBecameUrgent = errors.New("the fetch became urgent, because a quorum may 
 
 // fetchRequest describes a payload that this node needs.
 type fetchRequest struct {
-	groupID  uint64
-	manifest *pb.Manifest
-	sources  []uint64
-	class    scheduler.Class
+	// stopsAfterSlowChunk means that another source may have returned.
+	stopsAfterSlowChunk bool
+	groupID             uint64
+	manifest            *pb.Manifest
+	sources             []uint64
+	class               scheduler.Class
 }
 
 // Fetch stages a payload from any of sources, or joins a transfer of it that is
@@ -98,8 +100,11 @@ func (s *Service) tryFetch(ctx context.Context, key payloadKey, request fetchReq
 	return owner.finishFile(ctx, request.manifest)
 }
 
+var errSlowChunk = errors.New("a chunk took longer than peerTimeout")
+
 // downloadChunks tries each source, healthy ones first, and then with peerTimeout those
 // that it left after sourceTimeout. Each continues where the last one failed.
+// After each slow chunk, it tries the unreachable sources again.
 func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, owner *claim) error {
 	code := api.Code_CODE_NOT_FOUND
 	causes := []string{fmt.Sprintf("no source has upload %x of group %d", request.manifest.UploadId, request.groupID)}
@@ -107,11 +112,17 @@ func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, owne
 		request.sources = s.orderSourcesByLoad(request.sources)
 	}
 	sources := s.orderSources(request.sources)
+	var unreachableStores []uint64
 	for index, lastIndex := 0, len(sources)-1; index < len(sources); index++ {
 		store, hasFallback := sources[index], index < lastIndex
+		request.stopsAfterSlowChunk = len(unreachableStores) > 0
 		err := s.downloadFrom(ctx, store, request, owner, getSourceTimeout(hasFallback))
 		if errors.Is(err, errBecameUrgent) {
 			err = s.downloadFrom(ctx, store, request, owner, getSourceTimeout(hasFallback))
+		}
+		if errors.Is(err, errSlowChunk) {
+			sources, unreachableStores = append(append(sources, unreachableStores...), store), nil
+			continue
 		}
 		s.sourceTimeouts.recordResult(store, err)
 		if err == nil {
@@ -127,7 +138,9 @@ func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, owne
 			sources = append(sources, store)
 		}
 		if answer := api.GetCode(err); answer != api.Code_CODE_NOT_FOUND && answer != api.Code_CODE_DAMAGED {
-			code = api.Code_CODE_UNAVAILABLE
+			if code = api.Code_CODE_UNAVAILABLE; !errors.Is(err, os.ErrDeadlineExceeded) {
+				unreachableStores = append(unreachableStores, store)
+			}
 		}
 		causes = append(causes, fmt.Sprintf("from %s: %v", s.getNodeName(store), err))
 	}
@@ -150,10 +163,15 @@ func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchR
 		return err
 	}
 	defer func() { conn.end(err == nil) }()
+	chunkStartTime := time.Now()
 	for range request.manifest.ChunkChecksums[firstIndex:] {
 		if owner.getClass() != class {
 			return errBecameUrgent
 		}
+		if request.stopsAfterSlowChunk && time.Since(chunkStartTime) > peerTimeout {
+			return errSlowChunk
+		}
+		chunkStartTime = time.Now()
 		if err := s.downloadChunk(ctx, conn, request.manifest, owner, timeout); err != nil {
 			return err
 		}

@@ -39,9 +39,11 @@ const (
 
 // testCluster holds stores 1 to n. nodes[0] is unused.
 type testCluster struct {
-	network   *memnet.Network
-	nodes     []*testNode
-	addresses map[uint64]string
+	// failedDialCount is the number of the next dials that fail.
+	failedDialCount atomic.Int64
+	network         *memnet.Network
+	nodes           []*testNode
+	addresses       map[uint64]string
 	// readBytesPerSecond, if set, limits the reads of each dialed connection.
 	readBytesPerSecond atomic.Int64
 }

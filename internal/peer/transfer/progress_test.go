@@ -69,6 +69,9 @@ func (c dialedConn) Read(data []byte) (int, error) {
 
 func (c *testCluster) newDialer(from string) func(context.Context, string) (net.Conn, error) {
 	return func(ctx context.Context, address string) (net.Conn, error) {
+		if c.failedDialCount.Add(-1) >= 0 {
+			return nil, net.ErrClosed
+		}
 		conn, err := c.network.Dial(ctx, from, address)
 		if err != nil {
 			return nil, err
@@ -116,4 +119,19 @@ func TestMessageDeadlineFollowsProgress(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFetchFromASlowSourceTriesAnUnreachableOneAgain(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		manifest, n := stageWithoutStore3(t, c, 1, generateData(1, 3*mib)), c.nodes[3]
+		c.readBytesPerSecond.Store(64 << 10)
+		c.failedDialCount.Store(1)
+		result := make(chan error, 1)
+		go func() { result <- n.Fetch(t.Context(), testGroupID, manifest, []uint64{1, 2}, true) }()
+		time.Sleep(8 * time.Second)
+		require.EqualValues(t, 1, n.followers.get(2).fetchCount.Load(), "the source of the first chunk")
+		time.Sleep(16 * time.Second)
+		require.EqualValues(t, 1, n.followers.get(1).fetchCount.Load(), "the source of the second chunk")
+		require.NoError(t, <-result)
+	})
 }
