@@ -2,10 +2,13 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -36,6 +39,8 @@ type httpAppend struct {
 	// isConsumed means that bytes after prefix were read, so the body cannot be read again.
 	isConsumed bool
 	readBytes  uint64
+	// idleError is set once a read has timed out.
+	idleError atomic.Pointer[api.Error]
 
 	// readMutex orders the changes of the read deadline, because a read can outlive its failed upload.
 	readMutex sync.Mutex
@@ -138,6 +143,10 @@ func (a *httpAppend) Read(buffer []byte) (int, error) {
 	}
 	count, err := a.request.Body.Read(buffer)
 	a.readBytes += uint64(count)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		a.idleError.Store(api.Refusedf(api.Code_CODE_TIMEOUT, "the client left the request body idle for %s", transferIdleTimeout))
+		return count, a.idleError.Load()
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		// Callers of io.ReadFull would mistake io.ErrUnexpectedEOF for the end of the record.
 		return count, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "request body was cut off: %v", err)
@@ -172,9 +181,9 @@ func (a *httpAppend) appendRecord() (*api.AppendResponse, error) {
 	if !a.isBuffered {
 		startTime := time.Now()
 		response, err := a.node.AppendFrom(a.request.Context(), header, a.openBody())
-		// net/http cancels the context on the connection's EOF, before Read can report it.
+		// net/http cancels the context on the connection's EOF or read timeout, before Read can report it.
 		if err != nil && a.request.Context().Err() != nil && api.AsError(err).Outcome == api.Outcome_OUTCOME_REFUSED {
-			err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "request body was cut off: the client closed the connection")
+			err = cmp.Or(a.idleError.Load(), api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "request body was cut off: the client closed the connection"))
 		}
 		if a.server.metrics.countWriteFailure(err); err == nil {
 			a.server.metrics.observeUpload(response, a.readBytes, time.Since(startTime))

@@ -6,11 +6,13 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
@@ -68,4 +70,14 @@ func TestFailedBodyReadClosesTheConnection(t *testing.T) {
 		_, err := conn.Read(make([]byte, 1))
 		require.ErrorIs(t, err, io.EOF)
 	}
+}
+
+func TestIdleBodyIsRefusedWithTimeout(t *testing.T) {
+	body, sender := net.Pipe()
+	defer sender.Close()
+	require.NoError(t, body.SetReadDeadline(time.Now()))
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", body)
+	request.ContentLength = 100
+	failure := api.AsError((&httpAppend{call: &call{writer: httptest.NewRecorder(), request: request}}).bufferPrefix())
+	require.Equal(t, []any{api.Code_CODE_TIMEOUT, api.Outcome_OUTCOME_REFUSED}, []any{failure.Code, failure.Outcome}, failure.Message)
 }
