@@ -12,8 +12,8 @@ import (
 	"github.com/milvale/sidelog/api/codec"
 )
 
-// forwardedDownloadBytes covers the message that is being received and the one that is being sent.
-const forwardedDownloadBytes = 2 * api.MaxChunkBytes
+// forwardedDownloadBytes covers the flow-control window, the message that is being received and the one that is being sent.
+const forwardedDownloadBytes = 3 * api.MaxChunkBytes
 
 // routedDownload is a ReadRecord call that continues on another replica if its source fails or is damaged.
 type routedDownload struct {
@@ -96,19 +96,39 @@ func (d *routedDownload) sendData(message any, dataBytes int) error {
 	return nil
 }
 
+// waitForMinOffset returns once the other node can serve the record. Its call has a small window, because that wait can be long.
+func (d *routedDownload) waitForMinOffset(next hop) error {
+	if d.request.MinOffset == 0 || d.request.Consistency != api.Consistency_CONSISTENCY_FOLLOWER {
+		return nil
+	}
+	u, err := d.call.startUpstream(next, trafficPages, d.request)
+	if err != nil {
+		return err
+	}
+	defer u.close()
+	if header, _ := u.Header(); header != nil {
+		return nil
+	}
+	return u.receive(&api.ReadRecordResponse{})
+}
+
+// forward waits for its memory before it starts the transfer. The other node would take an unread response for a stalled client's.
 func (d *routedDownload) forward(next hop) error {
 	c := d.call
+	_, endCall := next.link.beginCall(c.ctx) // The link must not become idle during the wait.
+	defer endCall()
+	if err := d.waitForMinOffset(next); err != nil {
+		return err
+	}
+	defer c.response.Release()
+	if err := c.response.Reserve(c.ctx, forwardedDownloadBytes); err != nil {
+		return c.memory.convertShortage(err)
+	}
 	u, err := c.startUpstream(next, trafficDownloads, d.request)
 	if err != nil {
 		return err
 	}
 	defer u.close()
-	defer c.response.Release()
-	if header, _ := u.Header(); header != nil {
-		if err := c.response.Reserve(c.ctx, forwardedDownloadBytes); err != nil {
-			return c.memory.convertShortage(err)
-		}
-	}
 	var message codec.Raw
 	defer message.Free()
 	for err == nil {

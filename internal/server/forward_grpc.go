@@ -58,7 +58,8 @@ type upstream struct {
 // openUpstream starts the client's method on another node. Its errors are refusals.
 func (c *grpcCall) openUpstream(next hop, class trafficClass) (*upstream, error) {
 	pool, sizeBytes := c.ownPool, int64(upstreamCallBytes)
-	if !c.isUnary || class == trafficPages {
+	// A download has waited for the memory of its window, which is part of forwardedDownloadBytes.
+	if (!c.isUnary && class != trafficDownloads) || class == trafficPages {
 		sizeBytes += int64(class.getWindowBytes())
 	}
 	if err := pool.AcquireNow(sizeBytes); err != nil {
