@@ -67,6 +67,8 @@ func (a *Append) sequence(s *sequencer, p *proposal) {
 	} else if err != nil || a.CheckOnly {
 		a.Descriptor = s.getDescriptor()
 		s.finishProposal(p, err)
+	} else if err := s.leader.commitStall.checkProgress(s.replica); err != nil {
+		s.finishProposal(p, err)
 	} else if s.admitEntryPart(p, &pb.Entry{Payload: a.Payload, Batches: []*pb.Batch{a.Batch}}) {
 		a.addToEntry(s, p)
 	}

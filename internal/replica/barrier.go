@@ -16,7 +16,9 @@ type barrier struct {
 	readID      uint64
 	isConfirmed bool
 	isRead      bool
-	startTick   uint64
+	// isAppend means that the barrier delays the answer to an Append.
+	isAppend  bool
+	startTick uint64
 	// done gets nil, or a refusal if the leadership ended first.
 	done func(*api.Error)
 }

@@ -136,6 +136,8 @@ func (s *sequencer) proposeIDRecords(p *proposal, records []*pb.KeyRecord) {
 		s.answerWhenCommitted(p, s.newRestoringError())
 	} else if err := s.checkSpace(disk.SpaceWritesRefused, priorityImportsRefused); err != nil {
 		s.finishProposal(p, err)
+	} else if err := s.leader.commitStall.checkProgress(s.replica); err != nil {
+		s.finishProposal(p, err)
 	} else {
 		s.proposeCommand(p, &pb.Command{Kind: &pb.Command_AddImportId{AddImportId: &pb.KeyRecords{Keys: records}}})
 	}

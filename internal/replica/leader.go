@@ -45,6 +45,7 @@ type leaderState struct {
 	// transferee is the replica that is about to lead, or 0. Proposals wait meanwhile.
 	transferee   uint64
 	damagedTicks int
+	commitStall  commitStall
 	// nextHandoverTick lets the queued proposals pass between two transfers.
 	nextHandoverTick uint64
 	// isStalled is this store's StoreStatus.Stalled at the last tick.
@@ -60,6 +61,8 @@ type follower struct {
 	member
 	// announcedFirstOffset is the last truncation point that caused a heartbeat while it was blocked.
 	announcedFirstOffset uint64
+	// acknowledgedIndex is the last entry that it has stored in this term.
+	acknowledgedIndex uint64
 	// missingPayloadIndex is the last entry whose payload it may have to fetch.
 	missingPayloadIndex uint64
 	// transferFailureTick is when a transfer to it last timed out, or 0.
@@ -185,6 +188,8 @@ func (r *replica) observeFollower(envelope *Envelope) {
 		r.set.heartbeats.recordResponse(f.storeID, r.set.tickCount)
 		if envelope.Kind == raftgroup.KindHeartbeatResponse || envelope.Reject {
 			f.needsHeartbeat = false
+		} else if envelope.Index > f.acknowledgedIndex {
+			f.acknowledgedIndex, r.set.acknowledgementTicks[f.storeID] = envelope.Index, r.set.tickCount
 		}
 	case raftgroup.KindWatch:
 		f.isWatched = true
@@ -213,6 +218,7 @@ func (r *replica) tickLeader() bool {
 	r.leader.catchUps.updateCatchUps(r)
 	r.set.totals.LeaderCostBytes += r.leader.load.addApplied(r.applied, r.set.tickCount)
 	isUnsettled := r.tickHealth() || len(leader.barriers) > 0 || leader.catchUps.hasTimer()
+	isUnsettled = leader.commitStall.tick(r) || isUnsettled
 	isStuck := leader.transferee != 0 || r.leader.barriers.hasStuckRead(r.set.tickCount) || !r.members.hasLiveQuorum(r.set.Host)
 	r.announceCommit(true)
 	r.releaseLaggingAppends(true)

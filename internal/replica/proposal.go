@@ -56,6 +56,9 @@ func (s *Set) enqueueProposal(target Target, p *proposal) {
 	s.pendingBytes += p.sizeBytes
 	r.leader.queue = append(r.leader.queue, p)
 	r.markDirty()
+	if r.leader.tail == nil {
+		r.activate() // commitStall needs ticks.
+	}
 }
 
 // finishProposal completes p unless p.isFinished, because after a panic a finished proposal may still be in a queue.
@@ -173,6 +176,7 @@ func (s *sequencer) answerWhenCommitted(p *proposal, answer *api.Error) {
 		}
 		r.finishProposal(p, answer)
 	})
+	s.leader.barriers[len(s.leader.barriers)-1].isAppend = p.isAppend()
 }
 
 // decideProposals advances decidedCount over the proposals at or below entry.Index, and those of

@@ -63,6 +63,8 @@ type Set struct {
 	commitCount, previousCommitCount int
 	heartbeats                       heartbeatLimiter
 	wakes                            wakeQueue
+	// acknowledgementTicks holds, by store ID, the tick at which a follower last acknowledged a new entry.
+	acknowledgementTicks map[uint64]uint64
 	// handoverDueTicks holds, by store ID, the tick until which further leadership transfers are expected.
 	handoverDueTicks map[uint64]uint64
 	// nextSweepTick is the first tick whose share of the sweep has not run.
@@ -103,6 +105,8 @@ func NewSet(config Config) *Set {
 		unconfirmed:      map[uint64]*confirmation{},
 		snapshotFetches:  map[uint64]*SnapshotFetch{},
 		stagedLogs:       map[uint64]*stagedLog{},
+
+		acknowledgementTicks: map[uint64]uint64{},
 	}
 }
 

@@ -220,6 +220,10 @@ func (c testCaller) createGroup(address, name string) (leader, follower string) 
 
 func (c testCaller) createGroupLedBy(address, name string) {
 	c.createGroup(address, name)
+	c.moveLeader(address, name)
+}
+
+func (c testCaller) moveLeader(address, name string) {
 	cluster := api.NewClusterClient(c.dial(address))
 	waitUntil(c.t, func(check *assert.CollectT) {
 		_, err := cluster.MoveLeader(c.t.Context(), &api.MoveLeaderRequest{Group: name, ToAddress: address})
