@@ -12,6 +12,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 type throttledConn struct {
@@ -133,5 +134,20 @@ func TestFetchFromASlowSourceTriesAnUnreachableOneAgain(t *testing.T) {
 		time.Sleep(16 * time.Second)
 		require.EqualValues(t, 1, n.followers.get(1).fetchCount.Load(), "the source of the second chunk")
 		require.NoError(t, <-result)
+	})
+}
+
+// Pings queue behind the piece for 4 s.
+func TestSnapshotOnLinkThatDelaysPings(t *testing.T) {
+	runOnMemnet(t, 2, nil, func(t *testing.T, c *testCluster) {
+		c.nodes[1].sendSnapshot = func(_ context.Context, _ *pb.SnapshotRequest, send func(*pb.SnapshotPiece) error) error {
+			return send(&pb.SnapshotPiece{Keys: []*pb.KeyRecord{{Digest: generateData(1, 128<<10)}}, State: &pb.GroupState{}})
+		}
+		fetchSnapshot := func() error {
+			return c.nodes[2].FetchSnapshot(t.Context(), 1, &pb.SnapshotRequest{}, false, false, func(*pb.SnapshotPiece) error { return nil })
+		}
+		require.NoError(t, fetchSnapshot())
+		c.network.SetBandwidth("host1", 32<<10)
+		knownbug.ExpectFailure(t, "A node cannot catch up over a link so slow that transfers delay its pings by 1.4 s", fetchSnapshot())
 	})
 }
