@@ -6,6 +6,7 @@
 
 **Cause.** An entry node waited for `responses` before it read the leader's page, while its own unsent pages for other nodes held that pool. Eviction then reset the links.
 
-**Fix.** The responses to forwarded calls have [their own pool](bug-forwarded-uploads-deadlock.md).
+**Fix.** The responses to forwarded calls have [their own pool](bug-forwarded-uploads-deadlock.md). With that alone, the test still failed in 1 of 6 runs on a loaded machine,
+probably because a page waited 6 s in the entry node's queue. The entry node therefore repeats a read whose connection a live node has reset, and keeps the memory that it has waited for.
 
 **Test.** `TestPagesThatNodesForwardToEachOtherAreServed`.

@@ -22,6 +22,8 @@ const (
 	upstreamCallBytes = streamCallBytes
 	// maxForwardedPageBytes covers the largest page of a read: one batch with its records' descriptions.
 	maxForwardedPageBytes = api.MaxBatchBytes + 1<<20
+	// maxPageAttemptCount limits the attempts of forwardUnary.
+	maxPageAttemptCount = 8
 )
 
 // mayForward reports whether the gRPC call of ctx is forwarded if this node cannot serve it.
@@ -173,18 +175,29 @@ func classifyAppend(request *api.AppendRequest) trafficClass {
 	return trafficSmall
 }
 
+// forwardUnary repeats a read whose connection a live node has reset. That node evicts the connection
+// if any of its pages stays unread, which it does while this node waits for memory.
 func (c *grpcCall) forwardUnary(next hop, class trafficClass, request any) (*codec.Raw, error) {
-	u, err := c.startUpstream(next, class, request)
-	if err != nil {
-		return nil, err
-	}
-	defer u.close()
-	// A read can wait long for min_offset, so it is charged only once its response has begun.
-	if header, _ := u.Header(); header != nil && class == trafficPages {
-		if err := c.response.Reserve(c.ctx, maxForwardedPageBytes); err != nil {
-			return nil, c.memory.convertShortage(err)
+	isReserved := false
+	for attemptCount := 1; ; attemptCount++ {
+		u, err := c.startUpstream(next, class, request)
+		if err != nil {
+			return nil, err
+		}
+		// A read can wait long for min_offset, so it is charged only once its response has begun.
+		if header, _ := u.Header(); header != nil && class == trafficPages && !isReserved {
+			if err := c.response.Reserve(c.ctx, maxForwardedPageBytes); err != nil {
+				u.close()
+				return nil, c.memory.convertShortage(err)
+			}
+			isReserved = true
+		}
+		response := &codec.Raw{}
+		err = u.receive(response)
+		u.close()
+		wasReset := api.GetCode(err) == api.Code_CODE_UNAVAILABLE && !u.hasStatus
+		if class != trafficPages || !wasReset || attemptCount == maxPageAttemptCount || !next.link.confirmLiveness(c.ctx) {
+			return response, err
 		}
 	}
-	response := &codec.Raw{}
-	return response, u.receive(response)
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -42,10 +43,16 @@ func runCyclicReads(t *testing.T, records []*api.NewRecord, readCount int, read 
 func TestPagesThatNodesForwardToEachOtherAreServed(t *testing.T) {
 	t.Parallel()
 	record := &api.NewRecord{Data: generateBytes(1, 400<<10)}
-	runCyclicReads(t, []*api.NewRecord{record, record}, 150, func(log api.LogClient, group string) error {
+	var servedCount atomic.Int64
+	runCyclicReads(t, []*api.NewRecord{record, record}, 500, func(log api.LogClient, group string) error {
 		_, err := log.Read(t.Context(), &api.ReadRequest{Group: group})
+		if api.GetCode(err) == api.Code_CODE_OVERLOADED { // The burst can exceed the limit on waiting requests.
+			return nil
+		}
+		servedCount.Add(1)
 		return err
 	})
+	require.Greater(t, servedCount.Load(), int64(200))
 }
 
 func TestForwardedDownloadsGetBackpressure(t *testing.T) {
