@@ -69,6 +69,16 @@ func GetUnsharedSize(fs vfs.FS, path string) (int64, error) {
 	return info.Size(), nil
 }
 
+// HasOtherLinks reports whether the file is known to have a second name.
+func HasOtherLinks(fs vfs.FS, path string) bool {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return false
+	}
+	status, ok := info.Sys().(*syscall.Stat_t)
+	return ok && status.Nlink > 1
+}
+
 // TruncateUnshared shrinks a file that has no other name to maxSizeBytes.
 func TruncateUnshared(fs vfs.FS, path string, maxSizeBytes int64) error {
 	if sizeBytes, err := GetUnsharedSize(fs, path); err != nil || sizeBytes <= maxSizeBytes {

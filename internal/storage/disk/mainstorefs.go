@@ -76,6 +76,12 @@ func (m *mainStoreFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 }
 
 func (m *mainStoreFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == walCategory && !m.volume.overlay.isActive.Load() && HasOtherLinks(m.FS, oldName) { // The overlay reuses no WAL.
+		if err := m.Remove(oldName); err != nil {
+			return nil, err
+		}
+		return m.Create(newName, category)
+	}
 	return m.openFile(category, func() (vfs.File, error) { return m.FS.ReuseForWrite(oldName, newName, category) })
 }
 

@@ -31,3 +31,20 @@ func TestTableRemovalShrinksOnlyUnsharedFiles(t *testing.T) {
 	require.EqualValues(t, removalStepBytes, removeAndGetSize(""))
 	require.EqualValues(t, len(data), removeAndGetSize(filepath.Join(directory, "backup")))
 }
+
+func TestRecyclingLeavesAHardLinkedWALUnchanged(t *testing.T) {
+	directory := t.TempDir()
+	volume := openVolume(t, vfs.Default, directory)
+	path, linkPath := filepath.Join(directory, "000001.log"), filepath.Join(directory, "backup")
+	require.NoError(t, os.WriteFile(path, []byte("old"), 0o600))
+	require.NoError(t, os.Link(path, linkPath))
+	file, err := volume.MainStoreFS().ReuseForWrite(path, filepath.Join(directory, "000002.log"), walCategory)
+	require.NoError(t, err)
+	_, err = file.Write([]byte("new"))
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	data, err := os.ReadFile(linkPath)
+	require.NoError(t, err)
+	require.Equal(t, "old", string(data[:3]))
+	require.NoFileExists(t, path)
+}

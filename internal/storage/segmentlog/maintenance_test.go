@@ -1,6 +1,8 @@
 package segmentlog
 
 import (
+	"hash/crc32"
+	"io"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -138,4 +140,30 @@ func TestDroppedRowsAreReported(t *testing.T) {
 	require.Zero(t, l.droppedRowBytes.Load())
 	l.requireNoLeak()
 	require.InDelta(t, 2*entryCount, l.droppedRowBytes.Load(), entryCount/5)
+}
+
+func TestRecyclingLeavesAHardLinkedSegmentUnchanged(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(2 * framesPerSegment)
+	path := l.listSegmentPaths()[0]
+	l.dropPrefix(1, 2*framesPerSegment)
+	l.commit()
+	l.writeCheckpoint()
+	require.Equal(t, path, l.recycledSegments[0].path)
+	require.NoError(t, l.fs.Link(path, "/copy"))
+	computeChecksum := func() uint32 {
+		file, err := l.fs.Open("/copy")
+		require.NoError(t, err)
+		defer file.Close()
+		data, err := io.ReadAll(file)
+		require.NoError(t, err)
+		return crc32.ChecksumIEEE(data)
+	}
+	expected := computeChecksum()
+	l.commitFrames(3 * framesPerSegment)
+	require.Equal(t, expected, computeChecksum())
+	require.NotContains(t, l.listSegmentPaths(), path)
+	image := l.loadCrashImage(1)
+	require.NoError(t, image.open())
+	image.requireConsistent()
 }

@@ -114,6 +114,12 @@ func (l *Log) createSegment(kind segmentKind) (_ *segmentWriter, err error) {
 	case w.file != nil:
 	case hasSurvivors:
 		w.file, err = l.config.FS.Create(s.path, disk.SurvivorCategory)
+	case recycledSegment != nil && disk.HasOtherLinks(l.config.FS, recycledSegment.path):
+		w.allocatedBytes = 0
+		l.setSize(s, 0)
+		if err = l.config.FS.Remove(recycledSegment.path); err == nil {
+			w.file, err = l.config.FS.Create(s.path, disk.SegmentCategory)
+		}
 	case recycledSegment != nil:
 		w.file, err = l.config.FS.ReuseForWrite(recycledSegment.path, s.path, disk.SegmentCategory)
 	default:
