@@ -7,7 +7,7 @@ const SlotCategory vfs.DiskWriteCategory = "slots"
 
 func (m *mainStoreFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	open := func() (vfs.File, error) { return m.FS.OpenReadWrite(name, category, options...) }
-	if category != SlotCategory {
+	if category != SlotCategory && category != SegmentCategory {
 		return open()
 	}
 	return m.openFile(category, open)

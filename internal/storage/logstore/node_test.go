@@ -90,15 +90,30 @@ func (n *testNode) openSideStore() *sidestore.Store {
 }
 
 func (n *testNode) open() *Contents {
-	var err error
 	n.files = n.openSideStore()
+	require.NoError(n.t, n.openMainStore())
+	return n.recoverLogs()
+}
+
+// openOnFullDisk is open with the steps that a node adds for a full disk.
+func (n *testNode) openOnFullDisk() {
+	n.files = n.openSideStore()
+	require.NoError(n.t, n.files.OpenMainStore(dataDirectory+"/"+DirectoryName, n.openMainStore))
+	n.recoverLogs()
+	n.files.FinishStart()
+}
+
+func (n *testNode) openMainStore() (err error) {
 	n.store, err = Open(Config{
 		FS: n.files.MainStoreFS(), Directory: dataDirectory, Files: n.files, BootID: rand.Uint64(),
 		MaxDiskBytes: n.maxMainBytes, MustExist: len(n.models) > 0, Logger: slog.New(slog.DiscardHandler),
 		CanUseSegments: func() bool { return !n.isFormat1.Load() }, CanUseFormat3: func() bool { return true },
 		CanUseFormat4: func() bool { return !n.isFormat1.Load() }, DisableMaintenance: n.disableMaintenance,
 	})
-	require.NoError(n.t, err)
+	return err
+}
+
+func (n *testNode) recoverLogs() *Contents {
 	contents, err := n.store.Recover()
 	require.NoError(n.t, err)
 	n.logs = map[uint64]*Log{}

@@ -127,7 +127,8 @@ func TestPowerLossWhileRewritesReuseTheBallast(t *testing.T) {
 			_, err = file.WriteAt(make([]byte, 1<<20), 0)
 			require.NoError(t, err)
 			require.NoError(t, file.Close())
-			restarted.open()
+			restarted.fillDisk(0)
+			restarted.openOnFullDisk()
 			restarted.requireConsistent()
 			restarted.close()
 		}
@@ -172,5 +173,22 @@ func TestBallastIsNotReusedAfterAWriteError(t *testing.T) {
 		require.Equal(t, rewriteBallastPath, renames[0].Path)
 		require.NotEqual(t, renames[0].NewPath, renames[1].Path, "the failed file became the ballast again")
 		require.LessOrEqual(t, n.store.segments.GetSizeBytes(), sizeBytes*3/5)
+	})
+}
+
+// On a file system that copies on write, the overwrite of the last frame needs free space.
+func TestStartReleasesABallastToWriteTheLastFrameAgain(t *testing.T) {
+	runOnSegments(t, func(t *testing.T, n *testNode) {
+		time.Sleep(2 * time.Second) // The ballasts grow.
+		n.appendInterleaved(1, 100)
+		image, err := n.fs.CrashImage(0)
+		require.NoError(t, err)
+		restarted := newTestNode(t, image, 1)
+		restarted.models = maps.Clone(n.models)
+		rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationWrite}, PathPattern: "segment-*.log", Count: 1, Error: faultfs.ENOSPC}
+		require.NoError(t, restarted.fs.SetFaults(faultfs.Faults{FreeBytes: new(int64(0)), Rules: []faultfs.Rule{rule}}))
+		restarted.openOnFullDisk()
+		defer restarted.close()
+		restarted.requireConsistent()
 	})
 }

@@ -9,7 +9,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // replay indexes the frames after the checkpoint, and applies the batches that Pebble lacks.
@@ -177,7 +178,7 @@ func (r *replay) indexFrame(summary frameSummary) error {
 // writeLastFrameAgain makes the last frame durable. The previous process may have
 // died before its sync, or that sync may have failed and left clean pages that the disk lacks.
 func (r *replay) writeLastFrameAgain() error {
-	file, err := r.log.config.FS.OpenReadWrite(r.log.segments[r.log.tail.segment].path, vfs.WriteCategoryUnspecified)
+	file, err := r.log.config.FS.OpenReadWrite(r.log.segments[r.log.tail.segment].path, disk.SegmentCategory)
 	if err != nil {
 		return err
 	}
