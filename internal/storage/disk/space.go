@@ -220,7 +220,9 @@ func (a *Account) updateAccount(change func()) {
 	// Any command may spend a quarter of the start ballast. The level then stays, so that the
 	// commands which a follower has deferred do not take the first bytes that a truncation frees.
 	staysLow := SpaceLevel(a.level.Load()) == SpaceReserveLow && disk.getLevel() == SpaceExhausted
-	if staysLow || max(a.diskFreeBytes, 0)+a.commitBallastBytes < a.computeStartBallastBytes(computeBallastBytes(quota, disk))*3/4 {
+	// After a restart with a lower cap, the file exceeds its computed size.
+	startBytes := max(a.computeStartBallastBytes(computeBallastBytes(quota, disk)), 2*a.startBallast.keptBytes.Load())
+	if staysLow || max(a.diskFreeBytes, 0)+a.commitBallastBytes < startBytes*3/4 {
 		level = SpaceReserveLow
 	}
 	a.level.Store(uint32(level))

@@ -128,3 +128,18 @@ func TestRewriteBallastServesOnlyWhatFreesSpaceAndGrowsBack(t *testing.T) {
 		}
 	})
 }
+
+// A restart with a lower cap keeps the larger file.
+func TestReserveIsLowBeforeAnOversizedStartBallastHasNoSpareBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newBallastFixture(t)
+		b := &f.space.startBallast
+		b.growFile(4 * f.space.computeStartBallastBytes(f.space.getBallastBytes()))
+		f.FinishStart()
+		require.True(t, f.space.ballast.removeFile())
+		require.True(t, b.releaseSpareBytes(b.measureSpareBytes()*3/4))
+		f.setFreeBytes(0)
+		advanceTime(spacePollInterval)
+		require.Equal(t, SpaceReserveLow, f.GetSpaceLevel())
+	})
+}
