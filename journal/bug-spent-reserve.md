@@ -17,7 +17,7 @@ Where an overwrite needs space, as on Btrfs, its failure selects the former rele
 Commits take 8 KiB steps of `ballast.start` first. Before, each new block cost them 1/32 of `ballast.rewrite`.
 
 **Fix for commands.** The level `exhausted` also holds above `--max-disk`, where all commands can go on. A further level, which earlier releases read as `exhausted`,
-begins when a quarter of `ballast.start` is spent. Leaders then refuse the commands that free nothing, followers defer them, and the node stops the commits that only save its peers' positions.
+begins when a quarter of `ballast.start` is spent. Leaders then refuse the commands that free nothing, and followers defer them. Stopping the commits that only save the peers' positions [was wrong](bug-low-reserve-drops-peer-positions.md).
 A lowest cursor of a group with `--truncate-consumed` may still advance by about a block, or to the end.
 The level lasts while the file system is exhausted: without that, a follower with deferred fences spent its whole reserve after a truncation in 5 of 24 test runs, and with it in 0 of 48.
 

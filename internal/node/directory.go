@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
@@ -73,8 +72,7 @@ func (n *Node) newPositionSaver() func() error {
 	var saved logstore.SyncPosition
 	stepCount := 0
 	return func() error {
-		// With a low reserve, the positions wait for the next commit (I15).
-		if n.store.HasUnsavedPeerPositions() && n.files.GetSpaceLevel() < disk.SpaceReserveLow {
+		if n.store.HasUnsavedPeerPositions() {
 			if err := n.writer.Commit(n.ctx, &logstore.Write{}); err != nil {
 				return err
 			}

@@ -18,6 +18,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 const inlineRecordBytes = 128 << 10
@@ -344,27 +345,40 @@ func TestCommitsLeaveAReserveToTheNextStart(t *testing.T) {
 	}, withSmallMemTables)
 }
 
-// The rule stands for another program that takes the blocks which the start has freed.
+// restartWithoutAnySpace returns the error of that start. The rule stands for another program that takes the blocks which the start has freed.
+func (n *testNode) restartWithoutAnySpace() error {
+	t, config := n.cluster.t, n.config
+	n.crashNode()
+	for _, name := range []string{"start", "rewrite", "compaction"} {
+		require.NoError(t, n.baseFS.RemoveAll(n.options.Directory+"/ballast."+name))
+	}
+	faults := faultfs.New(n.baseFS, 1)
+	rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: disk.SegmentPrefix + "*", Error: faultfs.ENOSPC}
+	require.NoError(t, faults.SetFaults(faultfs.Faults{FreeBytes: new(int64(0)), Rules: []faultfs.Rule{rule}}))
+	defer time.AfterFunc(waitTimeout, func() { _ = faults.SetFaults(faultfs.Faults{}) }).Stop()
+	config.FS = faults
+	started, err := Open(config)
+	if err == nil {
+		require.NoError(t, started.Close())
+	}
+	return err
+}
+
+// FUL-6.
+func TestStartAfterAllBallastsAreSpent(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.createGroup()
+		knownbug.ExpectFailure(t, "A node cannot start on a full disk once its ballast files are spent", c.nodes[2].restartWithoutAnySpace())
+	}, withSmallMemTables)
+}
+
 func TestStartWithoutAnySpaceFailsAndKeepsTheStore(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]
 		g.appendRecords([]byte("record"))
 		g.requireRecordsOnAll(0, []byte("record"))
-		storeID, config := n.StoreID(), n.config
-		n.crashNode()
-		for _, name := range []string{"start", "rewrite", "compaction"} {
-			require.NoError(t, n.baseFS.RemoveAll(n.options.Directory+"/ballast."+name))
-		}
-		faults := faultfs.New(n.baseFS, 1)
-		rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: disk.SegmentPrefix + "*", Error: faultfs.ENOSPC}
-		require.NoError(t, faults.SetFaults(faultfs.Faults{FreeBytes: new(int64(0)), Rules: []faultfs.Rule{rule}}))
-		defer time.AfterFunc(waitTimeout, func() { _ = faults.SetFaults(faultfs.Faults{}) }).Stop()
-		config.FS = faults
-		started, err := Open(config)
-		if err == nil {
-			require.NoError(t, started.Close())
-		}
-		require.ErrorContains(t, err, "free some space")
+		storeID := n.StoreID()
+		require.ErrorContains(t, n.restartWithoutAnySpace(), "free some space")
 		n.start()
 		require.Equal(t, storeID, n.StoreID())
 		g.requireRecords(n, 0, []byte("record"))

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func withTinyReserve(n *testNode) { n.options.MaxDiskBytes = 4 << 20 }
@@ -90,11 +92,6 @@ func TestFullFollowerTruncatesAfterManyFences(t *testing.T) {
 		follower.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
 		defer follower.setFaults(faultfs.Faults{})
 		require.NoError(t, g.repeatFence(1500))
-		// Each fence also changes the positions that the follower has seen from its peers.
-		for range 1000 {
-			require.NoError(t, g.repeatFence(1))
-			time.Sleep(200 * time.Millisecond)
-		}
 		require.Zero(t, follower.writer.GetStallDuration(), "a commit waits for space")
 		g.truncateBefore(1)
 		waitUntil(t, "the follower has truncated", func() bool {
@@ -173,5 +170,92 @@ func TestExhaustedMetaLeaderHandsOverToAFollowerThatRefusesWrites(t *testing.T) 
 			_, err := g.tryAppend([]byte("change"), nil)
 			return err == nil
 		})
+	}, withTinyReserve)
+}
+
+func (g testGroup) tryTruncation(beforeOffset uint64) error {
+	return g.executeAtLeader(&api.CommandRequest{Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{BeforeOffset: beforeOffset}}})
+}
+
+// I7: after a restart, only the saved positions show that a peer was rolled back.
+func TestStoreWithALowReserveSavesItsPeersPositions(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower, peerID := c.createGroup(), c.nodes[2], c.nodes[0].StoreID()
+		follower.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+		require.NoError(t, g.repeatFence(1500))
+		time.Sleep(time.Second)
+		require.Equal(t, disk.SpaceReserveLow, follower.files.GetSpaceLevel())
+		require.NoError(t, g.repeatFence(1))
+		time.Sleep(time.Second)
+		expected := follower.store.GetLastSeenPeerPosition(peerID)
+		time.Sleep(time.Second)
+		follower.crashNode()
+		c.stopNodes()
+		follower.start()
+		require.GreaterOrEqual(t, follower.store.GetLastSeenPeerPosition(peerID).SyncCount, expected.SyncCount)
+	}, withTinyReserve)
+}
+
+// FUL-4. Each fence changes the positions that the follower has seen from its peers.
+func TestSavesOfPeerPositionsLeaveTheReserve(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroup(), c.nodes[2]
+		follower.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+		defer follower.setFaults(faultfs.Faults{})
+		var violation error
+		for count := 0; count < 10_000 && violation == nil; count++ {
+			require.NoError(t, g.repeatFence(1))
+			time.Sleep(200 * time.Millisecond)
+			follower.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+			if duration := follower.writer.GetStallDuration(); duration > 5*time.Second {
+				violation = fmt.Errorf("after %d fences, a commit has waited %s for space", count, duration)
+			}
+		}
+		knownbug.ExpectFailure(t, "A node that stays at zero free bytes spends its reserve while its peers write", violation)
+	}, withTinyReserve)
+}
+
+// FUL-4.
+func TestTruncationCommitsAfterManySmallTruncations(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		const smallRecordCount = 5000
+		g := c.createGroup()
+		for range smallRecordCount / 1000 {
+			g.appendRecords(repeatRecord(1000, 1)...)
+		}
+		g.appendRecords(generateData(1, 100_000))
+		for _, n := range c.nodes {
+			defer n.setFaults(faultfs.Faults{})
+		}
+		var err error
+		for offset := uint64(1); offset < smallRecordCount && err == nil; offset++ {
+			for _, n := range c.nodes {
+				n.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+			}
+			err = g.tryTruncation(offset)
+		}
+		knownbug.ExpectFailure(t, "At zero free bytes, hundreds of tiny truncations spend the reserve", g.tryTruncation(smallRecordCount+1))
+	}, withTinyReserve)
+}
+
+// FUL-4.
+func TestTruncationCommitsWithAFullFollowerThatMissedAnAppend(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroup(), c.nodes[2]
+		g.appendRecords(generateData(1, 1000))
+		g.requireRecordsOnAll(0, generateData(1, 1000))
+		follower.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+		time.Sleep(5 * time.Second)
+		g.appendRecords([]byte("record"))
+		time.Sleep(time.Second)
+		c.nodes[1].stop()
+		violation := g.tryTruncation(1)
+		follower.setFaults(faultfs.Faults{})
+		require.NoError(t, g.tryTruncation(1))
+		knownbug.ExpectFailure(t, "A full follower that has missed an append cannot complete a majority", violation)
 	}, withTinyReserve)
 }
