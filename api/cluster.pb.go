@@ -2349,7 +2349,9 @@ type RecoverGroupResponse struct {
 	// The key records of truncated records that have no intact copy, and are not known to have expired. An imported file has several.
 	MissingKeyCount uint64 `protobuf:"varint,11,opt,name=missing_key_count,json=missingKeyCount,proto3" json:"missing_key_count,omitempty"`
 	// At least this many of them had not expired.
-	LostKeyCount  uint64 `protobuf:"varint,12,opt,name=lost_key_count,json=lostKeyCount,proto3" json:"lost_key_count,omitempty"`
+	LostKeyCount uint64 `protobuf:"varint,12,opt,name=lost_key_count,json=lostKeyCount,proto3" json:"lost_key_count,omitempty"`
+	// Set if the group has lost its snapshot: the name of a new cursor that retains the kept records instead.
+	AddedCursor   string `protobuf:"bytes,13,opt,name=added_cursor,json=addedCursor,proto3" json:"added_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2466,6 +2468,13 @@ func (x *RecoverGroupResponse) GetLostKeyCount() uint64 {
 		return x.LostKeyCount
 	}
 	return 0
+}
+
+func (x *RecoverGroupResponse) GetAddedCursor() string {
+	if x != nil {
+		return x.AddedCursor
+	}
+	return ""
 }
 
 // OffsetRange is the offsets [first_offset, next_offset).
@@ -2987,7 +2996,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\tfill_lost\x18\x05 \x01(\bR\bfillLost\x12+\n" +
 	"\x11accept_unverified\x18\x06 \x01(\bR\x10acceptUnverified\x12:\n" +
 	"\x1aaccept_data_loss_if_fenced\x18\a \x01(\bR\x16acceptDataLossIfFencedB\x10\n" +
-	"\x0e_before_offset\"\xf6\x03\n" +
+	"\x0e_before_offset\"\x99\x04\n" +
 	"\x14RecoverGroupResponse\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12&\n" +
 	"\x0fformer_group_id\x18\x02 \x01(\x04R\rformerGroupId\x12\x19\n" +
@@ -3002,7 +3011,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x12unverified_offsets\x18\n" +
 	" \x01(\v2\x17.sidelog.v1.OffsetRangeR\x11unverifiedOffsets\x12*\n" +
 	"\x11missing_key_count\x18\v \x01(\x04R\x0fmissingKeyCount\x12$\n" +
-	"\x0elost_key_count\x18\f \x01(\x04R\flostKeyCount\"Q\n" +
+	"\x0elost_key_count\x18\f \x01(\x04R\flostKeyCount\x12!\n" +
+	"\fadded_cursor\x18\r \x01(\tR\vaddedCursor\"Q\n" +
 	"\vOffsetRange\x12!\n" +
 	"\ffirst_offset\x18\x01 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vnext_offset\x18\x02 \x01(\x04R\n" +

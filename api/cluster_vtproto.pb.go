@@ -692,6 +692,7 @@ func (m *RecoverGroupResponse) CloneVT() *RecoverGroupResponse {
 	r.UnverifiedOffsets = m.UnverifiedOffsets.CloneVT()
 	r.MissingKeyCount = m.MissingKeyCount
 	r.LostKeyCount = m.LostKeyCount
+	r.AddedCursor = m.AddedCursor
 	if rhs := m.LostOffsets; rhs != nil {
 		tmpContainer := make([]*OffsetRange, len(rhs))
 		for k, v := range rhs {
@@ -1869,6 +1870,9 @@ func (this *RecoverGroupResponse) EqualVT(that *RecoverGroupResponse) bool {
 		return false
 	}
 	if this.LostKeyCount != that.LostKeyCount {
+		return false
+	}
+	if this.AddedCursor != that.AddedCursor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4063,6 +4067,13 @@ func (m *RecoverGroupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AddedCursor) > 0 {
+		i -= len(m.AddedCursor)
+		copy(dAtA[i:], m.AddedCursor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AddedCursor)))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.LostKeyCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostKeyCount))
 		i--
@@ -5258,6 +5269,10 @@ func (m *RecoverGroupResponse) SizeVT() (n int) {
 	}
 	if m.LostKeyCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostKeyCount))
+	}
+	l = len(m.AddedCursor)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10553,6 +10568,38 @@ func (m *RecoverGroupResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedCursor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AddedCursor = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16501,6 +16548,42 @@ func (m *RecoverGroupResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedCursor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AddedCursor = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -165,6 +165,9 @@ func describeRecovery(result *api.RecoverGroupResponse) string {
 	if result.LostEntryCount > 0 {
 		text += fmt.Sprintf("; %d lost entries may have changed its cursors, epoch, seal or retention, or added keys", result.LostEntryCount)
 	}
+	if result.AddedCursor != "" {
+		text += fmt.Sprintf("; its snapshot is lost, so the cursor %s retains its records until you delete it", result.AddedCursor)
+	}
 	if result.LostKeyCount > 0 {
 		text += fmt.Sprintf("; at least %d keys of truncated records are lost, so a rerun of their append or import adds them again", result.LostKeyCount)
 	} else if result.MissingKeyCount > 0 {

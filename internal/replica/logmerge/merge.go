@@ -49,6 +49,8 @@ type merger struct {
 	partialRecordCount uint64
 	// snapshot is the latest one in the kept entries that State covers, or nil.
 	snapshot *api.Snapshot
+	// hasUnappliedSnapshot means that a kept entry after State holds one.
+	hasUnappliedSnapshot bool
 	// unappliedKeyCount counts the key records of the kept entries after State.
 	unappliedKeyCount uint64
 	// laterSettings holds the last command for each result of getSettingName.
@@ -72,8 +74,9 @@ func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRe
 		return Result{}, err
 	}
 	var omitted *api.OffsetRange
-	isCut := false
+	isCut, hadSnapshot := false, m.State.Snapshot != nil && m.State.Snapshot.CoversBefore >= m.State.FirstOffset
 	err = s.visitEntries(ctx, log, func(entry *logstore.Entry, isVerified bool) error {
+		hadSnapshot = hadSnapshot || (entry.Index > m.State.Index && slices.ContainsFunc(entry.Body.Batches, func(batch *pb.Batch) bool { return batch.SnapshotCoversBefore != nil }))
 		if !isVerified && hasConflict {
 			if !isCut {
 				omitted = extendRange(omitted, computePreviousPosition(entry).NextOffset, entry.NextOffset)
@@ -103,7 +106,9 @@ func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRe
 		base.NextOffset = max(base.NextOffset, log.FirstOffset)
 		m.setBase(base)
 	}
-	m.finishState()
+	if m.finishState(); hadSnapshot {
+		m.replaceLostSnapshot()
+	}
 	if err := m.appendLaterSettings(); err != nil {
 		return Result{}, err
 	}

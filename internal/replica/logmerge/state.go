@@ -30,11 +30,25 @@ func (m *merger) finishState() {
 	}
 }
 
+const lostSnapshotCursor = "lost-snapshot"
+
+// replaceLostSnapshot adds a cursor if no snapshot is left, because truncate_consumed would then follow the other cursors alone.
+func (m *merger) replaceLostSnapshot() {
+	if state := m.State; state.Snapshot == nil && !m.hasUnappliedSnapshot && m.Report.FirstOffset < m.Report.NextOffset {
+		state.Cursors = slices.DeleteFunc(state.Cursors, func(cursor *api.Cursor) bool { return cursor.Name == lostSnapshotCursor })
+		state.Cursors = append(state.Cursors, &api.Cursor{Name: lostSnapshotCursor, Offset: min(m.Report.FirstOffset, state.NextOffset)})
+		m.Report.AddedCursor = lostSnapshotCursor
+	}
+}
+
 // observeSnapshots takes in the batches of entry, which starts at offset, that end at or before nextOffset.
 func (m *merger) observeSnapshots(entry *logstore.Entry, offset, nextOffset uint64) {
 	for _, batch := range entry.Body.Batches {
-		isKept := entry.Index <= m.State.Index && offset+uint64(batch.RecordCount) <= nextOffset
-		if covers := batch.SnapshotCoversBefore; isKept && covers != nil && *covers >= m.snapshot.GetCoversBefore() {
+		switch covers := batch.SnapshotCoversBefore; {
+		case covers == nil || offset+uint64(batch.RecordCount) > nextOffset:
+		case entry.Index > m.State.Index:
+			m.hasUnappliedSnapshot = true
+		case *covers >= m.snapshot.GetCoversBefore():
 			m.snapshot = &api.Snapshot{Offset: offset, CoversBefore: *covers}
 		}
 		offset += uint64(batch.RecordCount)

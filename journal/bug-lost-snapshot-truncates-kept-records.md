@@ -1,0 +1,11 @@
+# A recovery that dropped the snapshot let the retention delete the kept records
+
+**Found by** an independent model tester of the recovery fixes.
+
+**How it showed.** Under `--truncate-consumed`, a snapshot retained records that every cursor had passed. Seconds after `recover group` had dropped that snapshot, they were gone.
+
+**Cause.** Without a snapshot, the policy follows the cursors alone.
+
+**Fix.** Such a recovery adds the cursor `lost-snapshot` at the first offset, and says so. The cost is that the operator must delete it.
+
+**Test.** `logmerge.TestCursorReplacesASnapshotThatTheRecoveryDrops`.
