@@ -127,7 +127,9 @@ func checkMajorityLost(name string, replicas map[uint64]*pb.ReplicaSummary) erro
 	}
 	// Its nodes may reach voters that this node cannot. A leader without a quorum steps down within seconds.
 	for _, replica := range replicas {
-		if replica.LeaderStoreId != 0 {
+		// No leader contacts a removed replica, so its LeaderStoreId is outdated.
+		isRemoved := config != nil && catalog.IsRemoved(config, replica.ReplicaId)
+		if replica.LeaderStoreId != 0 && !isRemoved {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %q still has a leader, on store %s", name, api.FormatID(replica.LeaderStoreId))
 		}
 	}
@@ -308,7 +310,9 @@ func describeReplacedLog(former *pb.Descriptor, addresses map[uint64]string, rep
 		log.IntactOffset = kept.LostOffsets[0].FirstOffset
 	}
 	for _, replica := range replicas {
-		log.LastTerm = max(log.LastTerm, replica.LastTerm)
+		if control.HasLaterEntries(replica, log) {
+			log.LastTerm, log.LastIndex = replica.LastTerm, replica.LastIndex
+		}
 	}
 	return log
 }

@@ -43,6 +43,12 @@ func (c *Controller) listKnownHolders(groupID uint64) []uint64 {
 	_, storeIDs := c.ListPredecessors(groupID)
 	if g := c.groups[groupID]; g != nil {
 		storeIDs = append(storeIDs, slices.DeleteFunc(g.listReplicaStores(), func(storeID uint64) bool { return !c.isLive(storeID) })...)
+		// A node that continues its session does not report a removed replica again.
+		for storeID, s := range c.stores {
+			if s.live && s.removals[groupID] != 0 {
+				storeIDs = append(storeIDs, storeID)
+			}
+		}
 	}
 	return storeIDs
 }
@@ -83,5 +89,6 @@ func (c *Controller) mayHoldLastCopy(s *store, groupID uint64) bool {
 	if g == nil || g.isRetired || groupID == catalog.MetaGroupID {
 		return false
 	}
-	return !c.isLive(g.observed.leader) || c.stores[g.observed.leader].lastReport.Before(s.sessionTime)
+	leader := c.stores[g.observed.leader]
+	return !c.isLive(g.observed.leader) || leader.lastReport.Before(s.sessionTime) || leader.lastReport.Before(s.liveTime)
 }

@@ -38,13 +38,22 @@ func TestRepairLeavesAZoneWhoseLastNodeCannotHoldTheReplica(t *testing.T) {
 	require.Len(t, s.listLiveVoters(group), 3)
 }
 
-// I13: the first delay is too short for the controller to notice the loss of the voters.
 func TestRemovedReplicaStaysUntilItsGroupHasALeader(t *testing.T) {
+	checkRemovedReplicaStays(t, false)
+}
+
+func TestRemovedReplicaOfAResumedNodeStaysAsARecoverySource(t *testing.T) {
+	checkRemovedReplicaStays(t, true)
+}
+
+// I13: the first delay is too short for the controller to notice the loss of the voters.
+func checkRemovedReplicaStays(t *testing.T, continuesSession bool) {
 	for _, delay := range []time.Duration{0, 2 * livenessTimeout} {
 		s := newSimulation(t, 1, 7)
 		groupID := s.createGroups(1)[0]
 		s.run(10 * time.Second)
 		removed := s.nodesByID[s.groups[groupID].config.Members[0].StoreId]
+		sequence := removed.sequence
 		s.setUp(removed, false)
 		s.run(2 * simulatedDeadAfter)
 		config := s.groups[groupID].config
@@ -54,6 +63,9 @@ func TestRemovedReplicaStaysUntilItsGroupHasALeader(t *testing.T) {
 		}
 		s.run(delay)
 		s.setUp(removed, true)
+		if continuesSession {
+			removed.sequence = sequence
+		}
 		s.run(10 * time.Second)
 		require.Contains(t, removed.replicas, groupID)
 		require.Contains(t, s.controller.ListHolders(config), removed.status.StoreId)

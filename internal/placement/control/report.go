@@ -49,7 +49,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 		}
 	}
 	if !s.live && !request.HasMore && s.record.State != api.NodeState_NODE_STATE_LOST {
-		s.live = true
+		s.live, s.liveTime = true, now
 		c.EndReportWait(s.record.Id)
 		c.refreshCandidates()
 	}
@@ -131,6 +131,7 @@ func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group
 	g.holders |= g.getMemberBit(s.record.Id)
 	g.observeFounder(s.record.Id)
 	g.observeHolder(s.record.Id)
+	g.firstOffset = max(g.firstOffset, replica.FirstOffset)
 	if replica.LeaderStoreId == s.record.Id {
 		g.sizeBytes = replica.InlineBytes + replica.SideBytes
 	}

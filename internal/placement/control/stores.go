@@ -25,6 +25,8 @@ type store struct {
 	hasFormerStores         bool
 	// unscannedGroupIDs holds the replaced groups that the node has yet to look up in its former stores.
 	unscannedGroupIDs []uint64
+	// liveTime is when the store last became live. A node that was paused or cut off continues its session.
+	liveTime time.Time
 	// suspectTime is that of the latest SuspectStores, or zero.
 	suspectTime time.Time
 	// isDrainConfirmed means that the node was draining at its latest report, and was told to continue.
