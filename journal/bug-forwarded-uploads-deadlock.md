@@ -14,6 +14,6 @@ In `responses`, unsent downloads for other nodes took the memory that the node n
 **Fix.** Entry calls, calls that may be relayed and other forwarded calls wait for three disjoint sets of pools. A gRPC upload takes the entry node's prefix
 before the leader's, as an HTTP append does; in the opposite order, separate pools still deadlock. The new reserve takes 1/128 of the budget from the
 bytes that pools borrow, and `responses` gives one of its four reserved units to `forwarded_responses`.
-The `relayed` pools and `forwarded_uploads` have no reserve, so they serve one message at a time while the ledger is full.
+The three response pools [share their reserves](bug-relayed-reads-blocked.md). The other `relayed` pools and `forwarded_uploads` have no reserve, so they serve one message at a time while the ledger is full.
 
 **Tests.** `TestUploadsWithoutASizeThatNodesForwardToEachOtherAreSaved`, `TestEachHopWaitsForItsOwnPools`.

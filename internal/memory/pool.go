@@ -45,10 +45,14 @@ type PoolConfig struct {
 	HeadroomBytes int64
 }
 
+// reserve holds the sums of ReservedBytes and usedBytes over the pools that share it.
+type reserve struct{ capacityBytes, usedBytes int64 }
+
 // Pool counts the bytes of one kind of buffer.
 type Pool struct {
 	PoolConfig
 	ledger    *Ledger
+	reserve   *reserve
 	usedBytes int64
 	// refusedBytes is the largest refusal since TakeShortage.
 	refusedBytes  int64
@@ -79,10 +83,20 @@ func NewLedger(capacityBytes int64) *Ledger {
 
 // NewPool adds a pool. All pools must be added before any is used.
 func (l *Ledger) NewPool(config PoolConfig) *Pool {
-	pool := &Pool{PoolConfig: config, ledger: l}
+	pool := &Pool{PoolConfig: config, ledger: l, reserve: &reserve{capacityBytes: config.ReservedBytes}}
 	l.pools = append(l.pools, pool)
 	l.unreservedBytes -= config.ReservedBytes
 	return pool
+}
+
+// ShareReserves merges the reserves of pools, which must be unused. While the others
+// hold that reserve and the ledger is full, each pool still serves one caller at a time.
+func (l *Ledger) ShareReserves(pools ...*Pool) {
+	shared := &reserve{}
+	for _, p := range pools {
+		shared.capacityBytes += p.ReservedBytes
+		p.reserve = shared
+	}
 }
 
 // ListPools returns the pools.
@@ -129,12 +143,14 @@ func (p *Pool) HasWaiters() bool {
 
 // getLoanLocked returns how the pool's borrowed bytes change if its use changes by deltaBytes.
 func (p *Pool) getLoanLocked(deltaBytes int64) int64 {
-	return max(p.usedBytes+deltaBytes, p.ReservedBytes) - max(p.usedBytes, p.ReservedBytes)
+	r := p.reserve
+	return max(r.usedBytes+deltaBytes, r.capacityBytes) - max(r.usedBytes, r.capacityBytes)
 }
 
 func (p *Pool) addLocked(deltaBytes int64) {
 	p.ledger.borrowedBytes += p.getLoanLocked(deltaBytes)
 	p.usedBytes += deltaBytes
+	p.reserve.usedBytes += deltaBytes
 }
 
 // hasRoomLocked accepts any size while the pool is almost unused, so that no size waits forever.

@@ -19,6 +19,18 @@ func newTestPool(capacityBytes int64) *Pool {
 	return NewLedger(capacityBytes).NewPool(PoolConfig{ReservedBytes: capacityBytes, MaxBulkBytes: capacityBytes / 4 * 3, MaxBytes: capacityBytes})
 }
 
+func TestSharedReserveIsCountedOnce(t *testing.T) {
+	ledger := NewLedger(100)
+	first, second := ledger.NewPool(PoolConfig{ReservedBytes: 100, MaxBytes: 1000}), ledger.NewPool(PoolConfig{MaxBytes: 1000})
+	ledger.ShareReserves(first, second)
+	require.NoError(t, errors.Join(first.AcquireNow(30), second.AcquireNow(30), second.AcquireNow(40)))
+	require.Error(t, first.AcquireNow(1))
+	require.Error(t, second.AcquireNow(1))
+	first.Release(30)
+	require.NoError(t, second.AcquireNow(30))
+	require.NoError(t, first.AcquireNow(30), "an unused pool serves one caller")
+}
+
 func TestPoolsBorrowWhatIsNotReserved(t *testing.T) {
 	ledger, config := NewLedger(1000), PoolConfig{Name: "calls", ReservedBytes: 100, MaxBulkBytes: 1000, MaxBytes: 1000}
 	first, second := ledger.NewPool(config), ledger.NewPool(config)

@@ -46,7 +46,10 @@ type clientMemory struct {
 	uploadPrefixes *memory.Pool
 	// reports holds the metrics, profiles and the status page, and responses all other responses.
 	reports, responses *memory.Pool
-	evictionCount      atomic.Uint64
+	// pendingDownloads limits the part of responses that forwarded downloads hold before their source
+	// answers. It is outside the ledger, which counts those bytes in responses.
+	pendingDownloads *memory.Pool
+	evictionCount    atomic.Uint64
 
 	// sessions is a set of *session.
 	sessions sync.Map
@@ -71,7 +74,7 @@ func newClientMemory(address string, budget memory.Budget) *clientMemory {
 			requests: newPool(kind+"_requests", reservedUnits, 4, 10), largeRequests: newPool("large_"+kind+"_requests", reservedUnits, 4, 10),
 			uploads: newPool(kind+"_uploads", 0, 2, 6), newUploads: newPool("new_"+kind+"_uploads", reservedUnits, 2, 3),
 			uploadPrefixes: newPool(kind+"_upload_prefixes", reservedUnits, 12, 13),
-			responses:      newPool(kind+"_responses", reservedUnits, poolUnitCount, poolUnitCount),
+			responses:      newPool(kind+"_responses", reservedUnits, 16, poolUnitCount),
 		}
 	}
 	m.forwarded, m.relayed = newHopPools("forwarded", 1), newHopPools("relayed", 0)
@@ -82,6 +85,9 @@ func newClientMemory(address string, budget memory.Budget) *clientMemory {
 	m.windows, m.uploadPrefixes = newPool("windows", 1, 4, 8), newPool("upload_prefixes", 1, 12, 13)
 	m.largeWindows = newPool("large_windows", 0, 2, 2)
 	m.reports, m.responses = newPool("reports", 1, 2, 4), newPool("responses", 3, poolUnitCount, poolUnitCount)
+	m.ledger.ShareReserves(m.responses, m.forwarded.responses, m.relayed.responses)
+	pendingBytes := 12 * unitBytes
+	m.pendingDownloads = memory.NewLedger(pendingBytes).NewPool(memory.PoolConfig{Name: "pending_downloads", ReservedBytes: pendingBytes, MaxBulkBytes: pendingBytes})
 	return m
 }
 

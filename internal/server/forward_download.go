@@ -120,6 +120,14 @@ func (d *routedDownload) forward(next hop) error {
 	if err := d.waitForMinOffset(next); err != nil {
 		return err
 	}
+	pending := c.memory.pendingDownloads.NewCharge()
+	defer pending.Release()
+	// A relayed call holds this charge on its entry node. A second one could deadlock.
+	if getSession(c.ctx).origin == nil {
+		if err := pending.Reserve(c.ctx, forwardedDownloadBytes); err != nil {
+			return c.memory.convertShortage(err)
+		}
+	}
 	defer c.response.Release()
 	if err := c.response.Reserve(c.ctx, forwardedDownloadBytes); err != nil {
 		return c.memory.convertShortage(err)
@@ -133,6 +141,7 @@ func (d *routedDownload) forward(next hop) error {
 	defer message.Free()
 	for err == nil {
 		if err = u.receive(&message); err == nil {
+			pending.Release()
 			err = d.sendEncoded(&message)
 		}
 	}

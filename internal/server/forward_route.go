@@ -132,10 +132,18 @@ func (r *router) route(ctx context.Context, call *routedCall) error {
 	}
 	search := routeSearch{router: r, call: call}
 	for delay := minRouteRetryDelay; ; delay = min(delay*3/2, maxRouteRetryDelay) {
+		wasFollower := api.GetCode(err) == api.Code_CODE_NOT_LEADER
 		if err = search.tryOtherNodes(ctx, err); !call.isRetriable(err) {
 			return err
 		}
-		if time.Since(startTime) >= electionTimeout || !search.hasNewOptions && !wakeup.Sleep(ctx, delay) {
+		hasTimedOut := time.Since(startTime) >= electionTimeout
+		// One attempt on a hung leader can outlast both electionTimeout and a leadership transfer to this node.
+		if hasTimedOut && call.isRead && wasFollower && r.isLocalLeader(call.group) {
+			if err = call.runLocally(call.groupID); !call.isRetriable(err) {
+				return err
+			}
+		}
+		if hasTimedOut || !search.hasNewOptions && !wakeup.Sleep(ctx, delay) {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %q has had no reachable leader with a majority for %s: %s",
 				call.group, time.Since(startTime).Round(time.Second), api.AsError(err).Message)
 		}
@@ -143,6 +151,11 @@ func (r *router) route(ctx context.Context, call *routedCall) error {
 			return err
 		}
 	}
+}
+
+func (r *router) isLocalLeader(group string) bool {
+	route := r.instance.node.FindRoute(group)
+	return route != nil && route.Leader == r.instance.server.config.Advertise
 }
 
 // routeSearch is the entry node's state of one routedCall.

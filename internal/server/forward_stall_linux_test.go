@@ -1,0 +1,92 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+)
+
+func TestIdleTailsLeaveEachHopRoomForADownloadAndAPage(t *testing.T) {
+	budget, err := memory.NewBudget(memory.MinBudgetBytes)
+	require.NoError(t, err)
+	m := newClientMemory("node", budget)
+	for _, pool := range []*memory.Pool{m.subscriptions, m.connections} {
+		for hasRoom := true; hasRoom; {
+			hasRoom = pool.TryAcquire(streamCallBytes, memory.PrioritySmall)
+		}
+	}
+	for _, pool := range []*memory.Pool{m.responses, m.relayed.responses, m.forwarded.responses} {
+		for _, sizeBytes := range []int64{forwardedDownloadBytes, 2 * getResponseCost(api.MaxChunkBytes), maxForwardedPageBytes} {
+			require.True(t, pool.TryAcquire(sizeBytes, memory.PriorityBulk), "%d bytes of %s", sizeBytes, pool.Name)
+		}
+		pool.Release(pool.GetUsedBytes())
+	}
+}
+
+// startClusterWithHungLeader returns a cluster in which the leader of group "g" cannot read the side file at offset 0.
+func startClusterWithHungLeader(t *testing.T) (c *budgetCluster, followers []*devcluster.Node) {
+	c = &budgetCluster{testCaller: testCaller{t: t}}
+	c.Cluster = devtest.StartCluster(t, devcluster.Config{FaultLayer: true, ExtraArgs: []string{"--memory", "512MiB"}})
+	c.leader, followers = c.Nodes[0].Address, slices.Clone(c.Nodes[1:])
+	c.createGroupLedBy(followers[0].Address, "healthy")
+	c.appendRecord(followers[0].Address, "healthy", generateBytes(1, 200_000))
+	c.createGroupLedBy(c.leader, "g")
+	c.appendRecord(c.leader, "g", generateBytes(2, 8<<20))
+	rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: "side/*", Stall: true}
+	require.NoError(t, c.Nodes[0].GetFaultControl().SetFaults(t.Context(), faultfs.Faults{Rules: []faultfs.Rule{rule}}))
+	t.Cleanup(func() {
+		assert.NoError(t, c.Nodes[0].GetFaultControl().SetFaults(context.Background(), faultfs.Faults{}))
+	})
+	return c, followers
+}
+
+func TestDownloadsFromAHungLeaderBlockNoLocalRead(t *testing.T) {
+	t.Parallel()
+	const downloadCount = 100
+	c, followers := startClusterWithHungLeader(t)
+	log := c.dialLog(followers[0])
+	for range downloadCount {
+		_, err := log.ReadRecord(t.Context(), &api.ReadRecordRequest{Group: "g"})
+		require.NoError(t, err)
+	}
+	waitUntil(t, func(check *assert.CollectT) {
+		usedBytes := c.sumSeries(c.send("GET", followers[0].Address, "/metrics", nil).body, `sidelog_memory_used_bytes{pool="calls"`)
+		require.GreaterOrEqual(check, int(usedBytes), downloadCount*streamCallBytes)
+	})
+	// The hung downloads fail after 20 s.
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	_, err := c.dialLog(followers[0]).Read(ctx, &api.ReadRequest{Group: "healthy"})
+	require.NoError(t, err)
+}
+
+func TestDownloadFromAHungLeaderContinuesOnAnEntryNodeThatNowLeads(t *testing.T) {
+	t.Parallel()
+	c, followers := startClusterWithHungLeader(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	// Either follower can become the leader.
+	var streams []api.Log_ReadRecordClient
+	for _, node := range followers {
+		stream, err := c.dialLog(node).ReadRecord(ctx, &api.ReadRecordRequest{Group: "g"})
+		require.NoError(t, err)
+		streams = append(streams, stream)
+	}
+	for _, stream := range streams {
+		for receivedBytes := 0; receivedBytes < 8<<20; {
+			response, err := stream.Recv()
+			require.NoError(t, err)
+			receivedBytes += len(response.Data)
+		}
+	}
+}
