@@ -12,7 +12,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 )
 
@@ -151,18 +150,8 @@ func (r *groupRestorer) compareImportIDs(ctx context.Context) error {
 	if err := r.reader.visitKeys(expected.addKeys); err != nil || len(expected) == 0 {
 		return err
 	}
-	for afterSequence := uint64(0); ; r.reportProgress() {
-		page, err := r.group.ListKeys(ctx, afterSequence)
-		if err == nil {
-			err = actual.addKeys(page.Keys)
-		}
-		if err != nil {
-			return err
-		}
-		if page.Status != nil {
-			break
-		}
-		afterSequence = page.Keys[len(page.Keys)-1].Sequence
+	if err := r.visitGroupKeys(ctx, actual.addKeys); err != nil {
+		return err
 	}
 	for hash, id := range expected {
 		if other := actual[hash]; (other.name != id.name || other.offset != id.offset) && time.Since(time.UnixMilli(id.timeUnixMs)) < replica.PinnedKeyLifetime {
@@ -183,9 +172,9 @@ type importIDs map[string]importID
 
 func (ids importIDs) addKeys(keys []*api.SavedKey) error {
 	for _, key := range keys {
-		record := &pb.KeyRecord{}
-		if err := record.UnmarshalVT(key.Record); err != nil {
-			return fmt.Errorf("decode key %d: %w", key.Sequence, err)
+		record, err := decodeSavedKey(key)
+		if err != nil {
+			return err
 		}
 		switch file := record.ImportFile; {
 		case file.GetIsAddedSource():
@@ -242,7 +231,9 @@ func (r *groupRestorer) fillGroup(ctx context.Context, status *api.GroupStatus) 
 		err = fmt.Errorf("group %s was truncated to offset %d during its restore; delete it and restore again", status.Group, status.FirstOffset)
 	}
 	if err == nil && !r.usesMarker {
-		err = r.restoreKeys(ctx)
+		if err = r.restoreKeys(ctx); err == nil {
+			err = r.checkRecoveredKeys(ctx)
+		}
 	}
 	if err == nil {
 		err = r.restoreSettings(ctx)
