@@ -2346,7 +2346,7 @@ type RecoverGroupResponse struct {
 	// Spans the kept entries that a leader may have overwritten, because no intact term list covers
 	// them. It is empty if they hold only commands, and absent if there are none.
 	UnverifiedOffsets *OffsetRange `protobuf:"bytes,10,opt,name=unverified_offsets,json=unverifiedOffsets,proto3" json:"unverified_offsets,omitempty"`
-	// The key records of truncated records that have no intact copy, and are not known to have expired. An imported file has several.
+	// The key records that have neither an intact copy nor an entry, and are not known to have expired. An imported file has several.
 	MissingKeyCount uint64 `protobuf:"varint,11,opt,name=missing_key_count,json=missingKeyCount,proto3" json:"missing_key_count,omitempty"`
 	// At least this many of them had not expired.
 	LostKeyCount uint64 `protobuf:"varint,12,opt,name=lost_key_count,json=lostKeyCount,proto3" json:"lost_key_count,omitempty"`

@@ -169,9 +169,9 @@ func describeRecovery(result *api.RecoverGroupResponse) string {
 		text += fmt.Sprintf("; its snapshot is lost, so the cursor %s retains its records until you delete it", result.AddedCursor)
 	}
 	if result.LostKeyCount > 0 {
-		text += fmt.Sprintf("; at least %d keys of truncated records are lost, so a rerun of their append or import adds them again", result.LostKeyCount)
+		text += fmt.Sprintf("; at least %d keys are lost, so a rerun of their append or import adds them again", result.LostKeyCount)
 	} else if result.MissingKeyCount > 0 {
-		text += fmt.Sprintf("; up to %d keys of truncated records have expired or are lost, so a rerun of their append or import adds them again", result.MissingKeyCount)
+		text += fmt.Sprintf("; up to %d keys have expired or are lost, so a rerun of their append or import adds them again", result.MissingKeyCount)
 	}
 	return text
 }

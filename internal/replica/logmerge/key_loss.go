@@ -9,7 +9,7 @@ import (
 
 const dayMs = int64(24 * time.Hour / time.Millisecond)
 
-// keyLossCounter tells the lost key records of truncated records from the pruned ones. It takes the records and the gaps in the order of their sequences.
+// keyLossCounter tells the lost key records that no entry holds from the pruned ones. It takes the records and the gaps in the order of their sequences.
 type keyLossCounter struct {
 	log *pb.LogCopy
 	// No replica has pruned by a later time than timeUnixMs, or evicted a sequence above evictableSequence.
@@ -17,6 +17,8 @@ type keyLossCounter struct {
 	evictableSequence uint64
 	// isLogComplete means that no gap can belong to an entry that this or an earlier recovery has lost.
 	isLogComplete bool
+	// mayLackKeyEntries means that the commands with the keys of retained records, such as restore steps, may be damaged or dropped by a recovery.
+	mayLackKeyEntries bool
 	// lastOffset and lastTimeUnixMs are the highest of the records so far.
 	lastOffset     uint64
 	lastTimeUnixMs int64
@@ -31,9 +33,10 @@ type keyLossCounter struct {
 func (m *merger) newKeyLossCounter() *keyLossCounter {
 	state := m.log.State
 	wasRecovered := len(m.log.Group.GetAncestorGroupIds()) > 0 || len(state.GetKeptLogs()) > 0 || state.GetOriginalGroupId() != 0
+	wasCopied := state.GetRestore() != nil || wasRecovered // A recovery forgets a restore.
 	return &keyLossCounter{
 		log: m.log, timeUnixMs: max(state.GetTimeUnixMs(), m.timeUnixMs),
-		hasUncountedPins:  state.GetRestore() != nil || wasRecovered, // A recovery forgets a restore.
+		hasUncountedPins: wasCopied, mayLackKeyEntries: wasCopied,
 		evictableSequence: max(state.GetKeyCount()+m.unappliedKeyCount, replica.MaxKeyCount) - replica.MaxKeyCount,
 		isLogComplete: !wasRecovered && !m.hasReplacedEntry && len(m.Report.LostOffsets) == 0 && m.Report.LostEntryCount == 0 &&
 			m.last.Index >= max(m.log.LastIndex, state.GetIndex()),
@@ -61,7 +64,8 @@ func (c *keyLossCounter) observeRecord(record *pb.KeyRecord) {
 // observeGap takes the sequences in (afterSequence, lastSequence], which have neither a record nor an entry. next is the record after them, or nil.
 func (c *keyLossCounter) observeGap(afterSequence, lastSequence uint64, next *pb.KeyRecord) {
 	state := c.log.State
-	if afterSequence = max(afterSequence, c.log.CompleteKeyCount); lastSequence <= afterSequence || c.lastOffset >= max(c.log.FirstOffset, state.FirstOffset) {
+	isRebuilt := !c.mayLackKeyEntries && c.lastOffset >= max(c.log.FirstOffset, state.FirstOffset)
+	if afterSequence = max(afterSequence, c.log.CompleteKeyCount); lastSequence <= afterSequence || isRebuilt {
 		return
 	}
 	c.gapCount += lastSequence - afterSequence

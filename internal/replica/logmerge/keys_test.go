@@ -122,3 +122,17 @@ func TestMergeTellsLostKeysFromPrunedKeys(t *testing.T) {
 		})
 	}
 }
+
+// An earlier recovery with before_offset has dropped the restore steps, and kept their key records.
+func TestMergeReportsAbsentKeysOfRetainedRecordsThatNoEntryHolds(t *testing.T) {
+	t.Parallel()
+	const restoredCount = 3
+	log := &keyedLog{entries: modelLog{}.addEntry(2, restoredCount), state: pb.GroupState{KeyCount: restoredCount, OriginalGroupId: 2}}
+	log.addEntry(0, 1, true)
+	actual, report := log.mergeCopy(t, 0, nil, 0)
+	require.Len(t, actual, len(log.keys))
+	require.Equal(t, []uint64{restoredCount, 0}, []uint64{report.MissingKeyCount, report.LostKeyCount})
+
+	_, report = log.mergeCopy(t, 0, log.keys, log.state.KeyCount)
+	require.Zero(t, report.MissingKeyCount, "an intact replica has lost no key")
+}
