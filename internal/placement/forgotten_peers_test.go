@@ -1,6 +1,7 @@
 package placement_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // In these tests the peers are stopped, because a probe by one of them would tell the node its address.
@@ -87,4 +89,32 @@ func TestMetaRecoveryWithoutAnyKnownPeerNeedsACurrentJoin(t *testing.T) {
 	h.startWithJoin(h.Nodes[0], h.Nodes[1])
 	_, err := h.connect(h.Nodes[0]).RecoverMeta(h.ctx, request)
 	require.NoError(t, err)
+}
+
+func TestMetaRecoveryViaTheJoinerOfANodeWithoutKnownPeersIsRefused(t *testing.T) {
+	h := startHarness(t, devcluster.Config{})
+	lost := h.Nodes[0]
+	devtest.KillNodes(t, h.Nodes...)
+	absent, err := h.StartNode()
+	require.NoError(t, err)
+	joiner, err := h.StartNode()
+	require.NoError(t, err)
+	devtest.KillNodes(t, absent, joiner)
+	// Before cluster version 4, a node has no address copy. The other two meta voters stay intact.
+	for _, name := range []string{logstore.DirectoryName, identity.AddressesFileName} {
+		require.NoError(t, os.RemoveAll(filepath.Join(lost.Directory, name)))
+	}
+	h.startWithJoin(lost, absent)
+	h.startWithJoin(joiner, lost)
+	via := h.connect(joiner)
+	var violation error
+	h.waitUntil(func(t *assert.CollectT) {
+		preview, err := via.RecoverMeta(h.ctx, &api.RecoverMetaRequest{})
+		if err != nil {
+			require.ErrorContains(t, err, "have lost their peers' addresses")
+		} else if !slices.Contains(preview.Unreachable, h.Nodes[1].Address) {
+			violation = fmt.Errorf("the recovery is allowed without a probe of meta voter %s; unreachable: %v", h.Nodes[1].Address, preview.Unreachable)
+		}
+	})
+	knownbug.ExpectFailure(t, "Before cluster version 4, `recover meta` on a new node can replace a running meta group", violation)
 }

@@ -199,7 +199,7 @@ func (v survey) checkPeersKnown() error {
 		}
 	}
 	return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the reachable nodes (%d) have lost their peers' addresses, so the meta group may still be running: "+
-		"send the command to another node, or restart this one with a --join that names all running nodes, at least two, and no others", len(v.nodes))
+		"send the command to an earlier member that has kept its store, or restart this one with a --join that names all running nodes, at least two, and no others", len(v.nodes))
 }
 
 // chooseGeneration returns a generation above latest that a recovery on other stores is unlikely to choose. If both know the same stores,
