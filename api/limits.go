@@ -22,6 +22,8 @@ const (
 	MaxProducerWindow = 64
 	// MaxCursors limits the cursors of one group.
 	MaxCursors = 256
+	// LostSnapshotCursor names the cursor that a recovery adds instead of a lost snapshot. It does not count towards MaxCursors.
+	LostSnapshotCursor = "lost-snapshot"
 	// MaxSkipOffset limits Skip.to_offset, so that offsets cannot overflow.
 	MaxSkipOffset uint64 = 1 << 62
 	// DigestBytes is the length of a digest.

@@ -7,5 +7,6 @@
 **Cause.** Without a snapshot, the policy follows the cursors alone.
 
 **Fix.** Such a recovery adds the cursor `lost-snapshot` at the first offset, and says so. The cost is that the operator must delete it.
+An independent model tester of this fix found that, as a 257th cursor, it made backups unrestorable. It no longer counts towards the limit.
 
-**Test.** `logmerge.TestCursorReplacesASnapshotThatTheRecoveryDrops`.
+**Tests.** `logmerge.TestCursorReplacesASnapshotThatTheRecoveryDrops`, `backup.TestCursorOfALostSnapshotIsRestoredBesideTheMaximumOfOthers`.

@@ -189,11 +189,14 @@ func planCursor(s *sequencer, request *api.SetCursor) (*pb.Command, *api.Error) 
 	if request.GetAtSnapshot() {
 		offset = getResumeOffset(tail)
 	}
-	position := findCursor(tail, request.GetName())
+	position, cursorCount := findCursor(tail, request.GetName()), len(tail.Cursors)
+	if position < 0 && (request.GetName() == api.LostSnapshotCursor || findCursor(tail, api.LostSnapshotCursor) >= 0) {
+		cursorCount--
+	}
 	switch {
 	case position >= 0 && (offset == tail.Cursors[position].Offset || (offset < tail.Cursors[position].Offset && !request.Rewind)):
 		return nil, nil
-	case position < 0 && len(tail.Cursors) >= api.MaxCursors:
+	case position < 0 && cursorCount >= api.MaxCursors:
 		return nil, s.newRangeError(api.Code_CODE_TOO_LARGE, "already has the maximum of %d cursors", api.MaxCursors)
 	case offset > tail.NextOffset:
 		return nil, s.newRangeError(api.Code_CODE_NOT_WRITTEN, "ends at offset %d, before cursor offset %d", tail.NextOffset, offset)

@@ -30,14 +30,12 @@ func (m *merger) finishState() {
 	}
 }
 
-const lostSnapshotCursor = "lost-snapshot"
-
 // replaceLostSnapshot adds a cursor if no snapshot is left, because truncate_consumed would then follow the other cursors alone.
 func (m *merger) replaceLostSnapshot() {
 	if state := m.State; state.Snapshot == nil && !m.hasUnappliedSnapshot && m.Report.FirstOffset < m.Report.NextOffset {
-		state.Cursors = slices.DeleteFunc(state.Cursors, func(cursor *api.Cursor) bool { return cursor.Name == lostSnapshotCursor })
-		state.Cursors = append(state.Cursors, &api.Cursor{Name: lostSnapshotCursor, Offset: min(m.Report.FirstOffset, state.NextOffset)})
-		m.Report.AddedCursor = lostSnapshotCursor
+		state.Cursors = slices.DeleteFunc(state.Cursors, func(cursor *api.Cursor) bool { return cursor.Name == api.LostSnapshotCursor })
+		state.Cursors = append(state.Cursors, &api.Cursor{Name: api.LostSnapshotCursor, Offset: min(m.Report.FirstOffset, state.NextOffset)})
+		m.Report.AddedCursor = api.LostSnapshotCursor
 	}
 }
 
