@@ -3,6 +3,8 @@ package client
 import (
 	"errors"
 	"time"
+
+	"github.com/milvale/sidelog/api"
 )
 
 const (
@@ -22,6 +24,8 @@ type congestionWindow struct {
 	// slowUnitCount counts the units of the files that were saved slowly since unitCount last changed.
 	slowUnitCount int
 	reductionTime time.Time
+	// savedUploadStartTime is the latest startTime of a saved file that was too large to be inline.
+	savedUploadStartTime time.Time
 }
 
 // fileTransfer is one turn of a file.
@@ -57,6 +61,9 @@ func (w *congestionWindow) finishTransfer(transfer fileTransfer, err error) {
 // recordSuccess doubles the window in each round of files that could afford half their rate. A round of slower ones adds one unit.
 func (w *congestionWindow) recordSuccess(transfer fileTransfer) {
 	w.savedBytes += transfer.sizeBytes
+	if transfer.sizeBytes >= api.SideloadThresholdBytes && transfer.startTime.After(w.savedUploadStartTime) {
+		w.savedUploadStartTime = transfer.startTime
+	}
 	if duration := time.Since(transfer.startTime); duration < importStallTime || float64(transfer.sizeBytes) >= 2*minFileBytesPerSecond*duration.Seconds() {
 		w.unitCount += transfer.unitCount
 	} else if w.slowUnitCount += transfer.unitCount; w.slowUnitCount >= w.unitCount {
@@ -67,6 +74,10 @@ func (w *congestionWindow) recordSuccess(transfer fileTransfer) {
 
 // recordFailure ignores a quick failure, a file of an earlier window, and a failure during which other files have shown that the link is fast.
 func (w *congestionWindow) recordFailure(transfer fileTransfer) {
+	// The timeouts apply to each message, so an upload that started well after transfer and was saved shows that the link meets them.
+	if w.savedUploadStartTime.Sub(transfer.startTime) >= importStallTime {
+		return
+	}
 	duration := time.Since(transfer.startTime)
 	requiredBytes := float64(w.unitCount/w.fileUnits) * minFileBytesPerSecond * duration.Seconds()
 	if duration < importStallTime || transfer.startTime.Before(w.reductionTime) || float64(w.savedBytes-transfer.startSavedBytes) >= requiredBytes {

@@ -22,7 +22,7 @@
 - Two consecutive probes of 1 MiB that get ENOSPC at the space level `ok` are a write failure. On a full disk the level changes before the second.
 - `drop_oldest` searches only local entries. A node is therefore degraded if no entry of a repair can be read back, which plain damage does not cause.
 
-**Limits.** The detector needs two reachable peers. With one, the leader stays, and each read of a hung entry takes 6 s. A quota that leaves over 1 MiB still refuses
+**Limits.** The detector needs two reachable peers. With one, the leader stays, and a read of a hung entry takes 6 s at first, then 500 ms. A quota that leaves over 1 MiB still refuses
 larger imports without a failover, as a nearly full disk does.
 
 **Tests.** `internal/node/leader_disk_test.go`, `TestHTTPDownloadContinuesOnAnotherReplicaIfTheDiskHangs`.

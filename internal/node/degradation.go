@@ -55,6 +55,8 @@ func (m *degradationMonitor) checkNode(n *Node) {
 		local.PayloadFailure = degradation.CauseDisk.FormatReason("a commit has taken more than %v", stallThreshold)
 	case n.payloadsFail.Load():
 		local.PayloadFailure = degradation.CauseWrites.FormatReason("writes of side files fail or stall")
+	case n.files.IsOverQuota():
+		local.PayloadFailure = degradation.CauseWrites.FormatReason("side files get no space although the disk has free space")
 	case n.entryRepairer.hasReadBackFailure():
 		local.PayloadFailure = degradation.CauseWrites.FormatReason("repaired entries cannot be read back")
 	case isReadStalled(n.files):

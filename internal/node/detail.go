@@ -59,14 +59,23 @@ func (n *Node) countDamageByGroup() map[uint64]uint64 {
 func (n *Node) GetTotals() replica.Totals { return n.workers.sumReplicas(n.ctx) }
 
 // LocateRecord is logstore.Store.LocateRecord for the replica that detail describes.
+// It fails while a read is stalled, because periodic lookups that hang would take all slots of limits.records.
 func (n *Node) LocateRecord(ctx context.Context, detail *replica.Detail, offset uint64) (precedingBytes uint64, timeUnixMs int64, err error) {
-	err = n.reader.limitRead(ctx, n.reader.limits.records, func() error {
-		return n.reader.readStore(func() (err error) {
-			precedingBytes, timeUnixMs, err = n.store.LocateRecord(detail.Descriptor.GroupId, detail.Base, detail.Applied, offset)
+	if isReadStalled(n.files) {
+		return 0, 0, n.reader.newStalledReadError()
+	}
+	type recordLocation struct {
+		precedingBytes uint64
+		timeUnixMs     int64
+	}
+	location, err := readUnlessStalled(ctx, n.reader, n.reader.limits.records, func() (result recordLocation, err error) {
+		err = n.reader.readStore(func() (err error) {
+			result.precedingBytes, result.timeUnixMs, err = n.store.LocateRecord(detail.Descriptor.GroupId, detail.Base, detail.Applied, offset)
 			return err
 		})
+		return result, err
 	})
-	return precedingBytes, timeUnixMs, err
+	return location.precedingBytes, location.timeUnixMs, err
 }
 
 // EstimateKeyBytes returns the disk space of the idempotency keys.

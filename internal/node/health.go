@@ -30,7 +30,7 @@ type healthMonitor struct {
 // checkDisk wakes the leaders when this store's leader priority changes.
 // Raft's heartbeats never touch the disk, so a stalled leader would otherwise stay leader.
 func (m *healthMonitor) checkDisk() error {
-	isStalled, level := m.writer.GetStallDuration() > stallThreshold, m.files.GetSpaceLevel()
+	isStalled, level := m.writer.GetStallDuration() > stallThreshold, m.getReportedSpaceLevel()
 	m.files.GetReadMonitor().Poll()
 	payloadsFail := !m.files.CanStorePayloads(stallThreshold)
 	wasStalled, payloadsFailed := m.isStalled.Swap(isStalled), m.payloadsFail.Swap(payloadsFail)
@@ -40,6 +40,15 @@ func (m *healthMonitor) checkDisk() error {
 	}
 	m.spaceLevel = level
 	return nil
+}
+
+// getReportedSpaceLevel returns the level that sets the leader priority. A store over its quota counts as full for payloads.
+func (m *healthMonitor) getReportedSpaceLevel() disk.SpaceLevel {
+	level := m.files.GetSpaceLevel()
+	if m.files.IsOverQuota() {
+		return max(level, disk.SpaceImportsRefused)
+	}
+	return level
 }
 
 // GetSpace returns the store's space level, as in api.NodeStatus.

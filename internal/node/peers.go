@@ -50,7 +50,7 @@ func (h peerHandler) GetHealth() transport.Health {
 	}
 	return transport.Health{
 		ProducerLimitSteps: producerLimitSteps,
-		Space:              uint8(h.files.GetSpaceLevel()), Stalled: h.isStalled.Load(), Draining: h.isDraining.Load(),
+		Space:              uint8(h.getReportedSpaceLevel()), Stalled: h.isStalled.Load(), Draining: h.isDraining.Load(),
 		PayloadsFail: h.payloadsFail.Load(), Degraded: isDegraded,
 	}
 }

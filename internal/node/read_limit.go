@@ -36,10 +36,17 @@ func (r *storeReader) limitRead(ctx context.Context, limit *semaphore.Weighted, 
 // storeReadTimeout lets a node whose read hangs hand over its leaderships before the request is retried.
 const storeReadTimeout = progressTimeout + time.Second
 
+// stalledDiskReadTimeout replaces storeReadTimeout while another read is stalled, because a search or a backlog takes many reads.
+const stalledDiskReadTimeout = 500 * time.Millisecond
+
 // stalledReadError is the refusal of runUnlessStalled.
 type stalledReadError struct{ error }
 
 func (e stalledReadError) Unwrap() error { return e.error }
+
+func (r *storeReader) newStalledReadError() error {
+	return stalledReadError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "a read of the disk of node %s has been stalled for over %s", r.address, progressTimeout)}
+}
 
 func isStalledReadError(err error) bool { return errors.As(err, &stalledReadError{}) }
 
@@ -70,13 +77,17 @@ func runUnlessStalled[T any](ctx context.Context, r *storeReader, read func(cont
 		result, err = read(ctx)
 		done <- err
 	}()
-	for timeout := storeReadTimeout; ; timeout = time.Second {
+	timeout := storeReadTimeout
+	if isReadStalled(r.files) {
+		timeout = stalledDiskReadTimeout
+	}
+	for ; ; timeout = time.Second {
 		select {
 		case err := <-done:
 			return result, err
 		case <-time.After(timeout):
 			if isReadStalled(r.files) {
-				return zero, stalledReadError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "a read of the disk of node %s has been stalled for over %s", r.address, progressTimeout)}
+				return zero, r.newStalledReadError()
 			}
 		}
 	}

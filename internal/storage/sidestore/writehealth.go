@@ -43,12 +43,21 @@ func (h *writeHealth) observe(operation func() error) error {
 }
 
 // CanStorePayloads is false while an operation on a staged file has run for
-// longer than stallThreshold, or the last call of ProbeWrites failed.
+// longer than stallThreshold, or the last call of ProbeWrites failed for another cause than IsOverQuota.
 func (s *Store) CanStorePayloads(stallThreshold time.Duration) bool {
 	h, isStalled := &s.writeHealth, s.GetStallDuration() > stallThreshold
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return !isStalled && !h.isFailing
+	return !isStalled && (!h.isFailing || h.wasProbeFull)
+}
+
+// IsOverQuota reports whether ProbeWrites keeps finding no space at the level disk.SpaceOK.
+// Such a store refuses payloads at once, as a full one does, and still stores entries.
+func (s *Store) IsOverQuota() bool {
+	h := &s.writeHealth
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.isFailing && h.wasProbeFull
 }
 
 // GetStallDuration returns how long the oldest running operation on a staged file has taken so far.

@@ -1,0 +1,126 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/health"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
+)
+
+// checkVerdictWithSideWriteFault returns an error if a group that commits counts as unavailable while all side writes get errorName.
+func checkVerdictWithSideWriteFault(t *testing.T, c *testCluster, errorName string) error {
+	g := c.createGroup()
+	leader := g.getLeader()
+	for _, n := range c.listOthers(leader) {
+		n.setDiskFault(faultfs.OperationWrite, "side/*", errorName)
+	}
+	require.Error(t, g.tryUpload(leader))
+	leader.setDiskFault(faultfs.OperationWrite, "side/*", errorName)
+	require.Error(t, g.tryUpload(leader))
+	time.Sleep(20 * time.Second)
+	g.appendRecords([]byte("inline"))
+	detail, err := g.getLeader().GetDetail(t.Context(), g.id)
+	require.NoError(t, err)
+	problems := g.getSummary(g.getLeader()).Problems
+	verdict := health.Judge(detail.Descriptor, len(c.nodes), true, func(storeID uint64) health.Replica {
+		return health.Replica{IsReachable: true, Exists: true, Observed: health.FindProblem(problems, storeID)}
+	})
+	if verdict.IsUnavailable() {
+		return fmt.Errorf("a group that commits counts as unavailable, with the problems %v", problems)
+	}
+	return nil
+}
+
+func TestQuotaOnAllNodesLeavesGroupAvailable(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		require.NoError(t, checkVerdictWithSideWriteFault(t, c, "ENOSPC"))
+	})
+}
+
+func TestFailedSideWritesOnAllNodesLeaveGroupAvailable(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		knownbug.ExpectFailure(t, "A group counts as unavailable if only the side files of a majority fail", checkVerdictWithSideWriteFault(t, c, "EIO"))
+	})
+}
+
+func TestFollowerWithAStalledReadUsesOtherReplicasEarly(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, records := c.createColdGroup()
+		impaired := c.listOthers(g.getLeader())[0]
+		impaired.setDiskFault(faultfs.OperationRead, "segment-*", "")
+		require.NoError(t, <-g.startRead(impaired, 0, api.Consistency_CONSISTENCY_FOLLOWER))
+		for offset := range uint64(8) {
+			startTime := time.Now()
+			data, err := g.readRecord(impaired, offset, api.Consistency_CONSISTENCY_FOLLOWER)
+			require.NoError(t, err)
+			require.Equal(t, records[offset], data)
+			require.Less(t, time.Since(startTime), time.Second)
+		}
+	})
+}
+
+func TestHungRecordLookupEnds(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, _ := c.createColdGroup()
+		impaired := g.getLeader()
+		detail, err := impaired.GetDetail(t.Context(), g.id)
+		require.NoError(t, err)
+		result := make(chan error, 1)
+		locateRecord := func() {
+			_, _, err := impaired.LocateRecord(t.Context(), &detail, 2)
+			result <- err
+		}
+		impaired.setDiskFault(faultfs.OperationRead, "segment-*", "")
+		for _, timeout := range []time.Duration{8 * time.Second, time.Millisecond} {
+			go locateRecord()
+			requireUnavailableWithin(t, timeout, result)
+		}
+		impaired.setFaults(faultfs.Faults{})
+		time.Sleep(time.Second)
+		locateRecord()
+		require.NoError(t, <-result)
+	})
+}
+
+func TestNodeWithAHungReadStops(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, _ := c.createColdGroup()
+		impaired := g.getLeader()
+		impaired.setDiskFault(faultfs.OperationRead, "segment-*", "")
+		require.NoError(t, <-g.startRead(impaired, 2, api.Consistency_CONSISTENCY_FOLLOWER))
+		result := make(chan error, 1)
+		go func() { result <- impaired.Close() }()
+		time.Sleep(time.Minute)
+		var violation error
+		if len(result) == 0 {
+			violation = errors.New("Node.Close has not returned after a minute")
+		}
+		impaired.setFaults(faultfs.Faults{})
+		require.NoError(t, <-result)
+		knownbug.ExpectFailure(t, "A hung disk read keeps a node from stopping", violation)
+	})
+}
+
+func TestManyLeadersOverQuotaHandOver(t *testing.T) {
+	runClusterOfSize(t, 5, func(t *testing.T, c *testCluster) {
+		for _, impaired := range c.nodes[:3] {
+			g := c.createGroupOn([]*testNode{impaired, c.nodes[3], c.nodes[4]})
+			impaired.setDiskFault(faultfs.OperationWrite, "side/*", "ENOSPC")
+			require.Error(t, g.tryUpload(impaired))
+			time.Sleep(10 * time.Second)
+			waitUntil(t, "an upload passes", func() bool { return g.tryUpload(g.getLeader()) == nil })
+		}
+	})
+}
