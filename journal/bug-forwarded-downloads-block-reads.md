@@ -9,7 +9,9 @@
 **Fix.** Until their first message, an entry node's downloads hold at most 12 of the 19 units that bulk responses can have. Waiting for the source's
 header before reserving would bring back [the evictions](bug-forwarded-downloads-overloaded.md).
 
-**Limits, by reading.** Further forwarded downloads, also from healthy nodes, still wait until the hung ones fail after 20 s.
+**Limits, by reading.** With several hung sources, other forwarded downloads still wait until the hung ones fail after 20 s.
 So do bulk reads if other pools, such as those of tails, have borrowed the remaining units.
 
 **Test.** `TestDownloadsFromAHungLeaderBlockNoLocalRead`.
+
+**Downloads from other nodes.** The same tester then saw one wait 20 s behind the hung ones. One source now has at most 12 pending downloads, which that test checks too.

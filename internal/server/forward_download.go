@@ -3,8 +3,10 @@ package server
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"io"
+	"sync"
 
 	"google.golang.org/grpc/mem"
 
@@ -14,6 +16,9 @@ import (
 
 // forwardedDownloadBytes covers the flow-control window, the message that is being received and the one that is being sent.
 const forwardedDownloadBytes = 3 * api.MaxChunkBytes
+
+// maxPendingDownloadsPerLink keeps one hung node from taking all of clientMemory.pendingDownloads.
+const maxPendingDownloadsPerLink = 12
 
 // routedDownload is a ReadRecord call that continues on another replica if its source fails or is damaged.
 type routedDownload struct {
@@ -121,9 +126,19 @@ func (d *routedDownload) forward(next hop) error {
 		return err
 	}
 	pending := c.memory.pendingDownloads.NewCharge()
-	defer pending.Release()
+	releasePending := func() {}
 	// A relayed call holds this charge on its entry node. A second one could deadlock.
 	if getSession(c.ctx).origin == nil {
+		select {
+		case next.link.pendingDownloads <- struct{}{}:
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		}
+		releasePending = sync.OnceFunc(func() {
+			pending.Release()
+			<-next.link.pendingDownloads
+		})
+		defer releasePending()
 		if err := pending.Reserve(c.ctx, forwardedDownloadBytes); err != nil {
 			return c.memory.convertShortage(err)
 		}
@@ -141,7 +156,7 @@ func (d *routedDownload) forward(next hop) error {
 	defer message.Free()
 	for err == nil {
 		if err = u.receive(&message); err == nil {
-			pending.Release()
+			releasePending()
 			err = d.sendEncoded(&message)
 		}
 	}

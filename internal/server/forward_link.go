@@ -86,7 +86,7 @@ func (p *peerLinks) getLink(address string) *peerLink {
 	defer p.mutex.Unlock()
 	link := p.links[address]
 	if link == nil || link.ctx.Err() != nil {
-		link = &peerLink{instance: p.instance, address: address, useTime: time.Now()}
+		link = &peerLink{instance: p.instance, address: address, useTime: time.Now(), pendingDownloads: make(chan struct{}, maxPendingDownloadsPerLink)}
 		link.ctx, link.close = context.WithCancel(p.ctx)
 		p.links[address] = link
 		go link.monitor()
@@ -112,6 +112,8 @@ type peerLink struct {
 	address  string
 	ctx      context.Context
 	close    context.CancelFunc
+	// pendingDownloads has a token for each download that awaits its first response.
+	pendingDownloads chan struct{}
 
 	mutex               sync.Mutex
 	answerTime, useTime time.Time

@@ -54,6 +54,8 @@ func TestDownloadsFromAHungLeaderBlockNoLocalRead(t *testing.T) {
 	t.Parallel()
 	const downloadCount = 100
 	c, followers := startClusterWithHungLeader(t)
+	c.createGroupLedBy(followers[1].Address, "third")
+	c.appendRecord(followers[1].Address, "third", []byte("record"))
 	log := c.dialLog(followers[0])
 	for range downloadCount {
 		_, err := log.ReadRecord(t.Context(), &api.ReadRecordRequest{Group: "g"})
@@ -68,6 +70,10 @@ func TestDownloadsFromAHungLeaderBlockNoLocalRead(t *testing.T) {
 	defer cancel()
 	_, err := c.dialLog(followers[0]).Read(ctx, &api.ReadRequest{Group: "healthy"})
 	require.NoError(t, err)
+	stream, err := c.dialLog(followers[0]).ReadRecord(ctx, &api.ReadRecordRequest{Group: "third"})
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	require.NoError(t, err, "a download from a third node")
 }
 
 func TestDownloadFromAHungLeaderContinuesOnAnEntryNodeThatNowLeads(t *testing.T) {
