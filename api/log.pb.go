@@ -445,10 +445,8 @@ type ImportFile struct {
 	LinkIndex uint32 `protobuf:"varint,17,opt,name=link_index,json=linkIndex,proto3" json:"link_index,omitempty"`
 	// For a correction: the offset of the file's first record, if the importer knows it.
 	OriginalOffset *uint64 `protobuf:"varint,18,opt,name=original_offset,json=originalOffset,proto3,oneof" json:"original_offset,omitempty"`
-	// Set by the group if it stored source and the fingerprints after the file was saved.
-	IsAddedSource bool `protobuf:"varint,19,opt,name=is_added_source,json=isAddedSource,proto3" json:"is_added_source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ImportFile) Reset() {
@@ -605,13 +603,6 @@ func (x *ImportFile) GetOriginalOffset() uint64 {
 		return *x.OriginalOffset
 	}
 	return 0
-}
-
-func (x *ImportFile) GetIsAddedSource() bool {
-	if x != nil {
-		return x.IsAddedSource
-	}
-	return false
 }
 
 // StreamPosition places a batch in a stream: a sequence of records of any
@@ -1717,8 +1708,8 @@ type ImportQuery struct {
 	Digest               []byte  `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Metadata             []byte  `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	SnapshotCoversBefore *uint64 `protobuf:"varint,4,opt,name=snapshot_covers_before,json=snapshotCoversBefore,proto3,oneof" json:"snapshot_covers_before,omitempty"`
-	// Before the check, stores what lacks_id and lacks_source report for the record at this offset, if
-	// the check or its same_fingerprint finds that record with the file's bytes. It needs cluster version 4.
+	// Before the check, stores file's ID for the record at this offset, if the check or its same_fingerprint
+	// finds that record with the file's bytes and without an ID. It needs cluster version 4.
 	AddIdAtOffset *uint64 `protobuf:"varint,5,opt,name=add_id_at_offset,json=addIdAtOffset,proto3,oneof" json:"add_id_at_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1874,14 +1865,12 @@ type ImportCheck struct {
 	// If the query has no digest: that of an earlier record with its sha256, which replaced it.
 	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The job's latest record with the query's entry_fingerprint, in STATE_OTHER_SOURCE and with its own digest, if
-	// state is STATE_MISSING, STATE_DIGEST_REQUIRED or STATE_CONFLICT. Only the importer can tell a renamed file from a further
+	// state is STATE_MISSING or STATE_DIGEST_REQUIRED. Only the importer can tell a renamed file from a further
 	// link to the saved one, so this refuses no append.
 	SameFingerprint *ImportCheck `protobuf:"bytes,7,opt,name=same_fingerprint,json=sameFingerprint,proto3" json:"same_fingerprint,omitempty"`
 	// The record has the file's bytes, and the group has not stored the file's ID for it. An append does
 	// that in STATE_SAVED, and ImportQuery.add_id_at_offset also in STATE_OTHER_SOURCE.
-	LacksId bool `protobuf:"varint,8,opt,name=lacks_id,json=lacksId,proto3" json:"lacks_id,omitempty"`
-	// The file's source or entry_fingerprint does not find the record. ImportQuery.add_id_at_offset stores both.
-	LacksSource   bool `protobuf:"varint,9,opt,name=lacks_source,json=lacksSource,proto3" json:"lacks_source,omitempty"`
+	LacksId       bool `protobuf:"varint,8,opt,name=lacks_id,json=lacksId,proto3" json:"lacks_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1968,13 +1957,6 @@ func (x *ImportCheck) GetSameFingerprint() *ImportCheck {
 func (x *ImportCheck) GetLacksId() bool {
 	if x != nil {
 		return x.LacksId
-	}
-	return false
-}
-
-func (x *ImportCheck) GetLacksSource() bool {
-	if x != nil {
-		return x.LacksSource
 	}
 	return false
 }
@@ -4284,7 +4266,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01B\x12\n" +
 	"\x10_expected_offsetB\x19\n" +
 	"\x17_snapshot_covers_beforeB\x18\n" +
-	"\x16_restored_time_unix_ms\"\xb4\x05\n" +
+	"\x16_restored_time_unix_ms\"\x8c\x05\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
@@ -4310,8 +4292,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x0ehas_hard_links\x18\x10 \x01(\bR\fhasHardLinks\x12\x1d\n" +
 	"\n" +
 	"link_index\x18\x11 \x01(\rR\tlinkIndex\x12,\n" +
-	"\x0foriginal_offset\x18\x12 \x01(\x04H\x02R\x0eoriginalOffset\x88\x01\x01\x12&\n" +
-	"\x0fis_added_source\x18\x13 \x01(\bR\risAddedSourceB\x12\n" +
+	"\x0foriginal_offset\x18\x12 \x01(\x04H\x02R\x0eoriginalOffset\x88\x01\x01B\x12\n" +
 	"\x10_corrects_offsetB\r\n" +
 	"\v_size_bytesB\x12\n" +
 	"\x10_original_offset\"m\n" +
@@ -4401,7 +4382,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\x17.sidelog.v1.ImportCheckR\x05files\x12(\n" +
 	"\x10max_record_bytes\x18\x02 \x01(\x04R\x0emaxRecordBytes\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\xa1\x04\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\xfe\x03\n" +
 	"\vImportCheck\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.sidelog.v1.ImportCheck.StateR\x05state\x122\n" +
 	"\x06result\x18\x02 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x121\n" +
@@ -4410,8 +4391,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\rlatest_offset\x18\x05 \x01(\x04H\x00R\flatestOffset\x88\x01\x01\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12B\n" +
 	"\x10same_fingerprint\x18\a \x01(\v2\x17.sidelog.v1.ImportCheckR\x0fsameFingerprint\x12\x19\n" +
-	"\blacks_id\x18\b \x01(\bR\alacksId\x12!\n" +
-	"\flacks_source\x18\t \x01(\bR\vlacksSource\"\x87\x01\n" +
+	"\blacks_id\x18\b \x01(\bR\alacksId\"\x87\x01\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_MISSING\x10\x00\x12\x0f\n" +
 	"\vSTATE_SAVED\x10\x01\x12\x19\n" +

@@ -121,7 +121,6 @@ func (m *ImportFile) CloneVT() *ImportFile {
 	r.EntryFingerprint = m.EntryFingerprint
 	r.HasHardLinks = m.HasHardLinks
 	r.LinkIndex = m.LinkIndex
-	r.IsAddedSource = m.IsAddedSource
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -686,7 +685,6 @@ func (m *ImportCheck) CloneVT() *ImportCheck {
 	r.Reason = m.Reason
 	r.SameFingerprint = m.SameFingerprint.CloneVT()
 	r.LacksId = m.LacksId
-	r.LacksSource = m.LacksSource
 	if rhs := m.LatestOffset; rhs != nil {
 		tmpVal := *rhs
 		r.LatestOffset = &tmpVal
@@ -1651,9 +1649,6 @@ func (this *ImportFile) EqualVT(that *ImportFile) bool {
 	if p, q := this.OriginalOffset, that.OriginalOffset; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
-	if this.IsAddedSource != that.IsAddedSource {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2397,9 +2392,6 @@ func (this *ImportCheck) EqualVT(that *ImportCheck) bool {
 		return false
 	}
 	if this.LacksId != that.LacksId {
-		return false
-	}
-	if this.LacksSource != that.LacksSource {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3837,18 +3829,6 @@ func (m *ImportFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsAddedSource {
-		i--
-		if m.IsAddedSource {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x98
-	}
 	if m.OriginalOffset != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OriginalOffset))
 		i--
@@ -5153,16 +5133,6 @@ func (m *ImportCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.LacksSource {
-		i--
-		if m.LacksSource {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x48
 	}
 	if m.LacksId {
 		i--
@@ -7428,9 +7398,6 @@ func (m *ImportFile) SizeVT() (n int) {
 	if m.OriginalOffset != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OriginalOffset))
 	}
-	if m.IsAddedSource {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7942,9 +7909,6 @@ func (m *ImportCheck) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LacksId {
-		n += 2
-	}
-	if m.LacksSource {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9825,26 +9789,6 @@ func (m *ImportFile) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OriginalOffset = &v
-		case 19:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsAddedSource", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsAddedSource = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12741,26 +12685,6 @@ func (m *ImportCheck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksId = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksSource", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LacksSource = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18710,26 +18634,6 @@ func (m *ImportFile) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OriginalOffset = &v
-		case 19:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsAddedSource", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsAddedSource = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21617,26 +21521,6 @@ func (m *ImportCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksId = bool(v != 0)
-		case 9:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksSource", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LacksSource = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

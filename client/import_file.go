@@ -36,8 +36,8 @@ type plannedFile struct {
 	uploadID []byte
 	// dependsOnList is set if other files of the list affect identity.
 	dependsOnList bool
-	// lacksID is set for a duplicate whose ID the group has yet to store, and lacksSource likewise for its path or inode. Its turn does that, and sends no bytes.
-	lacksID, lacksSource bool
+	// lacksID is set for a duplicate whose ID the group has yet to store. Its turn does that, and sends no bytes.
+	lacksID bool
 	// isHashed is set once result.Digest comes from the source, and not from a record with the same SHA-256.
 	isHashed bool
 	// isUnknown is set once a turn has failed with an unknown outcome.
@@ -131,26 +131,13 @@ func (f *plannedFile) inspect(ctx context.Context) error {
 		if err != nil {
 			return newOpenError(err)
 		}
-		f.setFingerprints(id)
-		f.identity.SourceVersion = id.Version
+		f.identity.Fingerprint, f.identity.SourceVersion = id.Fingerprint, id.Version
+		f.identity.EntryFingerprint, f.identity.HasHardLinks = id.EntryFingerprint, id.HasHardLinks
 	} else {
 		f.identity.SourceVersion = sourceid.HashETag(info.Version)
 	}
 	f.identity.SizeBytes = new(uint64(info.SizeBytes))
 	return f.setSize(info.SizeBytes)
-}
-
-func (f *plannedFile) setFingerprints(id sourceid.File) {
-	f.identity.Fingerprint, f.identity.EntryFingerprint, f.identity.HasHardLinks = id.Fingerprint, id.EntryFingerprint, id.HasHardLinks
-}
-
-// readFingerprints does not open the file, which need not exist if its SHA-256 is saved. Otherwise inspect reports the error.
-func (f *plannedFile) readFingerprints(context.Context) error {
-	if id, err := sourceid.IdentifyFile(f.Path); err == nil {
-		f.setFingerprints(id)
-	}
-	f.plan.reportCheck(f.plan.checkCount == 1)
-	return nil
 }
 
 func (f *plannedFile) setSize(sizeBytes int64) error {

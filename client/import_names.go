@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -205,27 +204,18 @@ func acceptMovedFiles(files []*plannedFile, jobID string) {
 	}
 }
 
-// checkDistinctRecords keeps one record from standing for two IDs, or for the files at a former and a later path of its source.
+// checkDistinctRecords keeps two IDs from standing for one record that was saved without an ID.
 func checkDistinctRecords(files []*plannedFile) {
 	owners := make(map[uint64]*plannedFile)
-	for _, file := range selectFiles(files, (*plannedFile).isSaved) {
+	for _, file := range selectFiles(files, func(f *plannedFile) bool { return f.ID != "" && f.isSaved() }) {
 		offset := file.check.Result.GetOffset()
-		if owner := owners[offset]; owner != nil && file.isDistinctFrom(owner) {
+		if owner := owners[offset]; owner != nil {
 			file.check.State = api.ImportCheck_STATE_AMBIGUOUS
-			file.check.Reason = fmt.Sprintf("file %.140q is ambiguous: the record at offset %d may be this file or %.512q", file.identity.Name, offset, cmp.Or(owner.ID, owner.Path))
-			// Storing either ID would make the other file a missing one in the next run.
-			owner.check.LacksId, owner.check.LacksSource = false, false
+			file.check.Reason = fmt.Sprintf("file %.140q is ambiguous: the record at offset %d may be this file or %.140q", file.ID, offset, owner.ID)
+			owner.check.LacksId = false // Storing either ID would make the other file a missing one in the next run.
 		}
-		if owners[offset] == nil || file.ID != "" {
-			owners[offset] = file
-		}
+		owners[offset] = file
 	}
-}
-
-// isDistinctFrom is false for two listings of one directory entry, as through a bind mount, unless both have an ID.
-func (f *plannedFile) isDistinctFrom(other *plannedFile) bool {
-	return f.ID != "" && other.ID != "" || !bytes.Equal(f.identity.Source, other.identity.Source) &&
-		(f.identity.EntryFingerprint != other.identity.EntryFingerprint || f.identity.HasHardLinks)
 }
 
 // checkSharedName replaces the checks that the leader omits for a shared name.
@@ -253,10 +243,19 @@ func checkSharedName(files []*plannedFile, jobID string) {
 func acceptCorrection(file *plannedFile) {
 	if check := file.check; file.isPendingCorrection() {
 		if file.identity.CorrectsOffset = check.LatestOffset; check.Result != nil {
-			file.identity.CorrectsOffset, file.identity.OriginalOffset = &check.Result.Offset, file.findOriginalOffset()
+			file.identity.CorrectsOffset, file.identity.OriginalOffset = &check.Result.Offset, new(check.SavedAs.GetOriginOffset(check.Result.Offset))
+		}
+		if file.mayConflictWithSibling() {
+			file.identity.OriginalOffset = nil
 		}
 		file.check = &api.ImportCheck{}
 	}
+}
+
+// mayConflictWithSibling reports whether the record in conflict was found only by a name that several files have.
+func (f *plannedFile) mayConflictWithSibling() bool {
+	saved := f.check.SavedAs
+	return saved.GetSharesName() && !bytes.Equal(saved.Source, f.identity.Source) && !f.wasMovedFrom(saved)
 }
 
 func (f *plannedFile) isPendingCorrection() bool {

@@ -160,10 +160,6 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 	if err := g.prepareFiles(ctx, selectFiles(files, func(f *plannedFile) bool { return !f.hasSHA256() })); err != nil {
 		return err
 	}
-	localFiles := selectFiles(files, func(f *plannedFile) bool { return f.identity.Fingerprint == 0 && f.Source == nil && f.Store == nil })
-	if err := runOnFiles(ctx, localFiles, g.inspectionSlots, (*plannedFile).readFingerprints); err != nil {
-		return err
-	}
 	if err := g.query(ctx, files); api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND && g.options.HashAll {
 		// No file is saved, and the caller may intend to create the group.
 		return cmp.Or(g.prepareFiles(ctx, selectFiles(files, (*plannedFile).hasSHA256)), err)
@@ -175,7 +171,7 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 		return err
 	}
 	unhashed := selectFiles(files, func(f *plannedFile) bool { return f.result.Digest == nil })
-	uninspected := selectFiles(files, func(f *plannedFile) bool { return f.identity.Fingerprint == 0 })
+	uninspected := selectFiles(files, func(f *plannedFile) bool { return f.info == nil })
 	if err := g.prepareFiles(ctx, selectFiles(files, func(f *plannedFile) bool { return f.hasSHA256() && !f.isSaved() })); err != nil {
 		return err
 	}
@@ -214,9 +210,6 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 	for _, sameName := range groupByName(files) {
 		checkSharedName(sameName, g.options.JobID)
 		checkLinkedFile(sameName, g.options.JobID)
-	}
-	if err := g.markSharedNames(ctx, files); err != nil {
-		return err
 	}
 	for _, file := range files {
 		acceptCorrection(file)
@@ -450,6 +443,5 @@ func (g *groupPlan) setResult(file *plannedFile) {
 		result.Err = file.setSize(int64(*check.SavedAs.SizeBytes))
 		result.Duplicate = result.Err == nil
 	}
-	canStore := result.Err == nil && file.isSaved() && g.limits.clusterVersion >= addedIDVersion
-	file.lacksID, file.lacksSource = canStore && check.LacksId, canStore && check.LacksSource
+	file.lacksID = result.Err == nil && file.isSaved() && check.LacksId && g.limits.clusterVersion >= addedIDVersion
 }

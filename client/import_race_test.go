@@ -2,8 +2,6 @@ package client_test
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,7 +22,6 @@ func TestImportBesideOtherRun(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, devcluster.Config{})
 	f.run("BetweenChecks", testOtherRunAdvancesBetweenChecks)
-	f.run("IDEqualsName", testOtherRunSavesIDThatEqualsName)
 	f.run("AfterUnknownOutcome", testDuplicateAfterUnknownOutcome)
 }
 
@@ -34,28 +31,6 @@ func testOtherRunAdvancesBetweenChecks(t *testing.T, f *fixture) {
 	files := []client.ImportFile{
 		makeImportFile(group, "part", string(generateData(1, api.SideloadThresholdBytes))), makeImportFile(group, "part", "small"),
 	}
-	f.requireDuplicatesBesideOtherRun(files, options)
-}
-
-// The second check of the new file has copy index 1, because the saved file has its name and bytes.
-func testOtherRunSavesIDThatEqualsName(t *testing.T, f *fixture) {
-	group, options := f.createGroup(), client.ImportOptions{JobID: "job"}
-	files := make([]client.ImportFile, 2)
-	for index := range files {
-		files[index] = client.ImportFile{Group: group, Path: filepath.Join(t.TempDir(), "part")}
-		require.NoError(t, os.WriteFile(files[index].Path, []byte("equal"), 0o600))
-	}
-	_, err := f.client.Import(f.ctx, files[:1], options)
-	require.NoError(t, err)
-	files[0].ID, files[1].ID = "first", "part"
-	_, err = f.client.Import(f.ctx, files[:1], options)
-	require.NoError(t, err)
-	f.requireDuplicatesBesideOtherRun(files, options)
-}
-
-// requireDuplicatesBesideOtherRun imports two files, which another run saves right after the first check.
-func (f *fixture) requireDuplicatesBesideOtherRun(files []client.ImportFile, options client.ImportOptions) {
-	t := f.t
 	runOther := sync.OnceFunc(func() {
 		_, err := f.client.Import(f.ctx, files, options)
 		assert.NoError(t, err)

@@ -76,7 +76,7 @@ func (g *groupRun) listPending() {
 		switch {
 		case file.result.Err != nil:
 			return
-		case file.result.Duplicate && !file.lacksID && !file.lacksSource:
+		case file.result.Duplicate && !file.lacksID:
 			file.reportDone()
 		default:
 			g.pending = append(g.pending, file)

@@ -138,9 +138,7 @@ func (s *importScheduler) startChecks() {
 				err = g.queryChunk(s.ctx, nil)
 			}
 			if err == nil && !g.isChecked {
-				if err = g.check(s.ctx); err == nil && !s.isDryRun {
-					g.storeSources(s.ctx)
-				}
+				err = g.check(s.ctx)
 			}
 			s.events <- func() {
 				if g.queryTimeoutCount > timeoutCount && g.group != nil {

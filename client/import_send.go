@@ -17,7 +17,7 @@ func (f *plannedFile) runTurn(ctx context.Context, turn *importTurn) error {
 	if err := cmp.Or(f.plan.client.checkContext(ctx, nil), turn.checkEarlierFiles()); err != nil {
 		return err
 	}
-	if f.lacksID || f.lacksSource {
+	if f.lacksID {
 		turn.setAdmitted(true)
 		return f.addID(ctx)
 	}
@@ -41,25 +41,7 @@ func (f *plannedFile) runTurn(ctx context.Context, turn *importTurn) error {
 	return nil
 }
 
-// storeSources stores the new paths and inodes of duplicates before their turns, because an import that another file
-// blocks reports them too. After the first failure it leaves the rest to the turns, which retry and report errors.
-func (g *groupPlan) storeSources(ctx context.Context) {
-	_ = runOnFiles(ctx, selectFiles(g.distinct, func(f *plannedFile) bool { return f.lacksSource && !f.lacksID }), g.inspectionSlots, (*plannedFile).storeSource)
-}
-
-// storeSource returns only errors that may pass, so runOnFiles makes none the file's.
-func (f *plannedFile) storeSource(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, importStallTime)
-	defer cancel()
-	if err := f.addID(ctx); err != nil {
-		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "%v", err)
-	}
-	f.lacksSource = false
-	f.plan.reportCheck(true)
-	return nil
-}
-
-// addID stores the file's ID, path and inode for the record that the check has found.
+// addID stores the file's ID for the record that the check has found.
 func (f *plannedFile) addID(ctx context.Context) error {
 	group, request := f.plan.group, f.plan.buildCheckRequest([]*plannedFile{f})
 	request.Files[0].AddIdAtOffset = new(f.result.Offset)
@@ -68,8 +50,8 @@ func (f *plannedFile) addID(ctx context.Context) error {
 		return err
 	}
 	if check := response.Files[0]; check.State != api.ImportCheck_STATE_SAVED || check.LacksId {
-		return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "cannot store the identity of file %.140q for the record at offset %d: %s",
-			f.identity.Name, f.result.Offset, cmp.Or(check.Reason, "another import has changed its identity since the check"))
+		return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "cannot add the ID %.140q to the record at offset %d: %s",
+			f.ID, f.result.Offset, cmp.Or(check.Reason, "another import has changed its identity since the check"))
 	}
 	f.plan.progress.record()
 	f.plan.activity.record()

@@ -1,13 +1,11 @@
-# An ID for one file put a moved file of its name in conflict
+# An ID for one file puts a moved file of its name in conflict
 
 **Found by** an independent model reviewer of the import fixes. Release 9e0eb49 does the same.
 
 **How it showed.** Of two saved files of one name, one was corrected and got an `id`, and the other was moved. The rerun said that the moved one had changed.
 
-**Cause.** The file with the ID no longer counts as sharing the name, so the other one is judged by the name's latest record before its fingerprint.
+**Cause,** by reading. The file with the ID no longer counts as sharing the name, so the other one is judged by the name's latest record before its fingerprint.
 
-**Fix.** The leader looks for the record of the file's inode before that of its name and copy index. If the name is shared, only a correction of that
-record supersedes it. This also finds the right one of several equal files that were moved. The model test showed a related false conflict, of an ID whose
-file a list without IDs had corrected before it moved; the leader and `import-status` now follow the ID's record to that correction.
+**Open.** No fix was tried.
 
-**Tests.** `sidelog.TestImportAddsAnIDBesideAMovedFileOfItsName`, `TestImportRerun/CorrectedWithoutID` and `TestImportModel`.
+**Test.** `sidelog.TestImportAddsAnIDBesideAMovedFileOfItsName`, which is expected to fail.

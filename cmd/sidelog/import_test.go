@@ -170,10 +170,9 @@ func testImportMovedOrRepeatedFile(f importFixture) {
 	_, stderr, err := f.tryRun(f.buildArgs("tue")...)
 	require.NoError(f.t, err)
 	require.Regexp(f.t, `tue/m counts as moved from .*mon/m`, stderr)
-	f.rename("tue", "wed")
-	f.writeFiles("wed/p=C", "wed/a=D")
-	for _, args := range []string{"wed/m wed/p", "wed/a wed/m"} {
-		f.requireRefusal(args, `wed/m.*ambiguous.*tue/m`, "AB")
+	f.writeFiles("tue/p=C", "tue/a=D")
+	for _, args := range []string{"tue/m tue/p", "tue/a tue/m"} {
+		f.requireRefusal(args, `tue/m.*ambiguous.*mon/m`, "AB")
 	}
 }
 
@@ -228,12 +227,11 @@ func testImportEditedFile(f importFixture) {
 func testImportEditedFileOfSharedName(f importFixture) {
 	f.writeFiles("a/mon/p=A", "a/tue/p=B")
 	f.requireImport("a/mon a/tue --job-id=j", "AB")
-	f.rename("a", "c")
-	f.writeFiles("c/mon/p=C", "c/tue/p=B")
-	f.requireRefusal("c/mon c/tue --job-id=j", `may have changed`, "AB")
-	f.rename("c", "b")
-	f.writeFiles("b/mon/p=A", "b/tue/p=C")
-	f.requireRefusal("b/mon b/tue --job-id=j", `may have changed`, "AB")
+	f.rename("a", "b")
+	for _, files := range [][]string{{"b/mon/p=C", "b/tue/p=B"}, {"b/mon/p=A", "b/tue/p=C"}} {
+		f.writeFiles(files...)
+		f.requireRefusal("b/mon b/tue --job-id=j", `may have changed`, "AB")
+	}
 	f.writeFiles("b/tue/p=B", "b/wed/p=C")
 	f.requireImport("b/mon b/tue b/wed --job-id=j", "ABC")
 }

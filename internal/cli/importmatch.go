@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/milvale/sidelog/api"
@@ -23,10 +22,6 @@ type fileMatcher struct {
 	// The maps hold the latest record of each key. byRelativePath has nil for a path that several sources have.
 	byName, byPath, byRelativePath map[string]*pb.KeyRecord
 	byFingerprint                  map[uint64]*pb.KeyRecord
-	// corrections holds the latest correction of each original offset.
-	corrections map[uint64]*pb.KeyRecord
-	// sources holds the latest source of each fingerprint.
-	sources map[uint64]*api.ImportFile
 	// directories holds the paths, and their ends, that the names of the records are relative to.
 	directories map[string]bool
 	owners      map[*pb.KeyRecord]*importFile
@@ -52,9 +47,8 @@ func (a addedIDs) getID(record *pb.KeyRecord) string {
 
 // matchFiles returns the record of each file, or nil. The result is a duplicate if the file
 // is saved, as far as the manifest tells, and has CODE_UNAVAILABLE if that is unknown.
-func matchFiles(files []*importFile, records, addedSources []*pb.KeyRecord, ids addedIDs) (matches []*pb.KeyRecord, results []client.ImportResult) {
+func matchFiles(files []*importFile, records []*pb.KeyRecord, ids addedIDs) (matches []*pb.KeyRecord, results []client.ImportResult) {
 	m := newFileMatcher(records, ids)
-	m.addSources(records, addedSources)
 	matches, results = make([]*pb.KeyRecord, len(files)), make([]client.ImportResult, len(files))
 	for _, find := range []func(*importFile) *pb.KeyRecord{m.findByIdentity, m.findByResolvedPath, m.findByFingerprint, m.findByRelativePath} {
 		for index, file := range files {
@@ -79,15 +73,11 @@ func newFileMatcher(records []*pb.KeyRecord, ids addedIDs) *fileMatcher {
 	m := &fileMatcher{
 		byName: recordMap{}, byPath: recordMap{}, byRelativePath: recordMap{}, byFingerprint: map[uint64]*pb.KeyRecord{},
 		directories: map[string]bool{}, owners: map[*pb.KeyRecord]*importFile{}, unclaimed: map[string][]*pb.KeyRecord{}, addedIDs: ids,
-		sources: map[uint64]*api.ImportFile{}, corrections: map[uint64]*pb.KeyRecord{},
 	}
 	for _, record := range records {
 		saved := record.ImportFile
 		name, relativePath := string(saved.Name), string(saved.RelativePath)
-		m.byName[name], m.byFingerprint[saved.Fingerprint], m.sources[saved.Fingerprint] = record, record, saved
-		if saved.OriginalOffset != nil {
-			m.corrections[*saved.OriginalOffset] = record
-		}
+		m.byName[name], m.byFingerprint[saved.Fingerprint] = record, record
 		if _, isTaken := m.byRelativePath[relativePath]; isTaken && !saved.IsCorrection() {
 			m.byRelativePath[relativePath] = nil
 		} else if relativePath != "" {
@@ -109,29 +99,6 @@ func newFileMatcher(records []*pb.KeyRecord, ids addedIDs) *fileMatcher {
 		}
 	}
 	return m
-}
-
-// addSources lets the later paths and inodes of records find them, unless another record has taken those since.
-func (m *fileMatcher) addSources(records, addedSources []*pb.KeyRecord) {
-	for _, added := range addedSources {
-		index, isFound := slices.BinarySearchFunc(records, added.Result.GetOffset(), compareOffset)
-		if !isFound {
-			continue
-		}
-		file, sequence := added.ImportFile, added.Result.GetSequence()
-		for _, path := range []string{string(file.Source), string(file.ListedPath)} {
-			if m.byPath[path].GetResult().GetSequence() < sequence {
-				m.byPath[path] = records[index]
-			}
-		}
-		if m.byFingerprint[file.Fingerprint].GetResult().GetSequence() < sequence {
-			m.byFingerprint[file.Fingerprint], m.sources[file.Fingerprint] = records[index], file
-		}
-	}
-}
-
-func compareOffset(record *pb.KeyRecord, offset uint64) int {
-	return cmp.Compare(record.Result.GetOffset(), offset)
 }
 
 // claimRecord returns nil if record is nil or stands for another file.
@@ -207,10 +174,6 @@ func (m *fileMatcher) findByIdentity(file *importFile) *pb.KeyRecord {
 		}
 	case file.id:
 		// A list without IDs may have corrected the file.
-		if latest := m.corrections[named.ImportFile.GetOriginOffset(named.Result.GetOffset())]; latest != nil && !m.hasOtherID(file, latest) &&
-			record == nil && m.findByFingerprint(file) == latest {
-			record = latest
-		}
 		if !record.GetImportFile().IsCorrection() || record.Result.GetOffset() < named.Result.GetOffset() {
 			return named
 		}
@@ -230,11 +193,10 @@ func (m *fileMatcher) findByFingerprint(file *importFile) *pb.KeyRecord {
 		return nil
 	}
 	// A further link to the saved file is another file.
-	saved := m.sources[id.Fingerprint]
-	if saved.HasHardLinks || saved.EntryFingerprint != 0 && saved.EntryFingerprint != id.EntryFingerprint {
+	if saved := record.ImportFile; saved.HasHardLinks || saved.EntryFingerprint != 0 && saved.EntryFingerprint != id.EntryFingerprint {
 		return nil
 	}
-	if _, err := os.Stat(string(saved.Source)); !errors.Is(err, fs.ErrNotExist) && string(saved.Name) != file.getName() {
+	if _, err := os.Stat(string(record.ImportFile.Source)); !errors.Is(err, fs.ErrNotExist) && string(record.ImportFile.Name) != file.getName() {
 		return nil
 	}
 	return record
@@ -266,7 +228,7 @@ func (m *fileMatcher) checkMissing(file *importFile) error {
 	}
 	// The file was moved, and another one has its former path.
 	if id, err := sourceid.IdentifyFile(file.path); err == nil && !id.HasHardLinks {
-		if saved := m.sources[id.Fingerprint]; m.filterByID(file, m.byFingerprint[id.Fingerprint]) != nil && saved.EntryFingerprint == id.EntryFingerprint {
+		if saved := m.filterByID(file, m.byFingerprint[id.Fingerprint]).GetImportFile(); saved != nil && saved.EntryFingerprint == id.EntryFingerprint {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "its inode was saved from %q; 'import --dry-run' compares them", saved.Source)
 		}
 	}

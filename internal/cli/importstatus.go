@@ -2,6 +2,8 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -235,8 +237,6 @@ type jobGroup struct {
 	records      []*pb.KeyRecord
 	lastSequence uint64
 	addedIDs     addedIDs
-	// addedSources holds the later paths and inodes of records.
-	addedSources []*pb.KeyRecord
 	// digests holds those of the sources that were read.
 	digests map[sourceKey]*sourceDigests
 
@@ -273,10 +273,10 @@ func (g *jobGroup) readKeyPage(ctx context.Context, jobID string) (isLast bool, 
 		if err := record.UnmarshalVT(key.Record); err != nil {
 			return false, fmt.Errorf("decode key %d of group %q: %w", key.Sequence, g.name, err)
 		}
-		if record.IsImportKey(jobID) || replica.IsAddedID(jobID, record) {
+		// A record holds its job ID only in its hash.
+		if file := record.ImportFile; file != nil && bytes.Equal(record.KeyHash, replica.HashKey(api.FormatImportKey(jobID, file.Name, record.Digest, file.Copy))) ||
+			replica.IsAddedID(jobID, record) {
 			g.addRecord(record)
-		} else if replica.IsAddedSource(jobID, record) {
-			g.addedSources = append(g.addedSources, record)
 		}
 		g.lastSequence = key.Sequence
 	}
@@ -295,6 +295,7 @@ func (g *jobGroup) addRecord(record *pb.KeyRecord) {
 	}
 	g.addedIDs[record.ImportFile.GetOriginOffset(offset)] = string(record.ImportFile.Name)
 	// A file that was saved before cluster version 2 has no other record of its job.
+	compareOffset := func(other *pb.KeyRecord, offset uint64) int { return cmp.Compare(other.Result.GetOffset(), offset) }
 	if index, isFound := slices.BinarySearchFunc(g.records, offset, compareOffset); !isFound {
 		g.records = slices.Insert(g.records, index, record)
 	}
@@ -309,7 +310,7 @@ func (c *importStatusCommand) updateResults(ctx context.Context, g *jobGroup) {
 		}
 		return
 	}
-	matches, results := matchFiles(g.files, g.records, g.addedSources, g.addedIDs)
+	matches, results := matchFiles(g.files, g.records, g.addedIDs)
 	g.results, g.isComplete = results, true
 	for index := range results {
 		result := &results[index]

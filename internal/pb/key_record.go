@@ -1,24 +1,6 @@
 package pb
 
-import (
-	"bytes"
-	"crypto/sha256"
-	"slices"
-
-	"github.com/milvale/sidelog/api"
-)
-
-// HashKey returns the KeyHash of key.
-func HashKey(key []byte) []byte {
-	hash := sha256.Sum256(key)
-	return slices.Clone(hash[:keyHashBytes])
-}
-
-// IsImportKey reports whether r is the record of the key of an imported file of jobID, which only KeyHash holds.
-func (r *KeyRecord) IsImportKey(jobID string) bool {
-	file := r.ImportFile
-	return file != nil && bytes.Equal(r.KeyHash, HashKey([]byte(api.FormatImportKey(jobID, file.Name, r.Digest, file.Copy))))
-}
+import "github.com/milvale/sidelog/api"
 
 // MakeDuplicateResponse returns the answer to an append that repeats the record's batch.
 func (r *KeyRecord) MakeDuplicateResponse() *api.AppendResponse {

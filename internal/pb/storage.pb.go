@@ -1017,7 +1017,7 @@ type Command_MinDeletionVersion struct {
 }
 
 type Command_AddImportId struct {
-	// Stores a later ID, source or fingerprint of an imported file. It needs cluster version 4.
+	// Stores the ID of an imported file that was saved without one. It needs cluster version 4.
 	AddImportId *KeyRecords `protobuf:"bytes,11,opt,name=add_import_id,json=addImportId,proto3,oneof"`
 }
 

@@ -35,7 +35,7 @@ func (s *Set) CheckImport(target Target, queries []ImportQuery, done func([]*api
 		for index, query := range queries {
 			query.copyCache = copyCache
 			_, check := query.check(find)
-			if check.State == api.ImportCheck_STATE_MISSING || check.State == api.ImportCheck_STATE_DIGEST_REQUIRED || check.State == api.ImportCheck_STATE_CONFLICT {
+			if check.State == api.ImportCheck_STATE_MISSING || check.State == api.ImportCheck_STATE_DIGEST_REQUIRED {
 				_, check.SameFingerprint = query.checkFingerprint(find)
 			}
 			checks[index] = check
@@ -83,7 +83,7 @@ func (q ImportQuery) check(findAny keyFinder) (*pb.KeyRecord, *api.ImportCheck) 
 		if !bytes.Equal(key.Digest, q.Digest) || hasOtherMetadata(key, q.MetadataHash) {
 			state, reason = api.ImportCheck_STATE_CONFLICT, fmt.Sprintf("was saved at offset %d with different metadata", key.Result.GetOffset())
 		} else {
-			check.LacksId, check.LacksSource = q.lacksID(find, key), q.makeSourceRecords(findAny, key) != nil
+			check.LacksId = q.lacksID(find, key)
 		}
 	}
 	if check.State = state; reason != "" {
@@ -95,27 +95,17 @@ func (q ImportQuery) check(findAny keyFinder) (*pb.KeyRecord, *api.ImportCheck) 
 	return key, check
 }
 
-// findByFingerprint returns the latest record of the file's inode, or nil. Two IDs are two files, whatever their source.
-func (q ImportQuery) findByFingerprint(find keyFinder) *pb.KeyRecord {
+// checkFingerprint returns ImportCheck.SameFingerprint and its record. Two IDs are two files, whatever their source.
+func (q ImportQuery) checkFingerprint(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
 	if q.File.EntryFingerprint == 0 || len(q.File.Source) == 0 {
-		return nil
+		return nil, nil
 	}
 	saved := q.excludeOtherIDs(find)(deriveNumericKey(keyKindImportFingerprint, q.JobID, q.File.EntryFingerprint))
-	if q.File.NameIsId && saved.GetImportFile().GetNameIsId() {
-		return nil
-	}
-	return saved
-}
-
-// checkFingerprint returns ImportCheck.SameFingerprint and its record.
-func (q ImportQuery) checkFingerprint(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
-	saved := q.findByFingerprint(find)
-	if saved == nil {
+	if saved == nil || q.File.NameIsId && saved.ImportFile.GetNameIsId() {
 		return nil, nil
 	}
 	return saved, &api.ImportCheck{
-		State: api.ImportCheck_STATE_OTHER_SOURCE, Result: saved.MakeDuplicateResponse(), SavedAs: saved.ImportFile, Digest: saved.Digest,
-		LacksId: q.lacksID(find, saved), LacksSource: q.makeSourceRecords(find, saved) != nil,
+		State: api.ImportCheck_STATE_OTHER_SOURCE, Result: saved.MakeDuplicateResponse(), SavedAs: saved.ImportFile, Digest: saved.Digest, LacksId: q.lacksID(find, saved),
 		Reason: fmt.Sprintf("file %.140q is ambiguous: its inode and bytes were saved at offset %d from another source, %.512q",
 			q.File.Name, saved.Result.GetOffset(), saved.ImportFile.GetSource()),
 	}
@@ -138,35 +128,24 @@ func (q *ImportQuery) decide(findAny keyFinder, byName, bySource *pb.KeyRecord) 
 		return find(HashKey(api.FormatImportKey(q.JobID, name, q.Digest, copyIndex)))
 	}
 	if bySource != nil && bytes.Equal(bySource.Digest, q.Digest) {
-		if correction := q.findCorrection(find, bySource); correction != nil {
-			return q.decideChange(correction)
+		// A correction from another source does not replace bySource.
+		offset := bySource.Result.GetOffset()
+		latest := find(deriveNumericKey(keyKindImportCorrection, q.JobID, bySource.ImportFile.GetOriginOffset(offset)))
+		if latest.GetResult().GetOffset() > offset && !bytes.Equal(latest.Digest, q.Digest) {
+			return q.decideChange(latest)
 		}
 		return bySource, api.ImportCheck_STATE_SAVED, ""
 	}
 	if bySource != nil && q.JobID != "" {
 		return q.decideChange(bySource)
 	}
-	if moved := q.findMovedFile(find, q.File.Name); moved != nil && bySource == nil && !q.File.NameIsId {
-		if correction := q.findCorrection(find, moved); correction != nil && !q.File.SharesName {
-			return q.decideChange(correction)
-		}
-		if moved.ImportFile.GetSharesName() || byName.GetImportFile().GetSharesName() || !bytes.Equal(moved.ImportFile.GetName(), q.File.Name) {
-			byName = nil // The latest record of the name may be another file's.
-		}
-		return q.decideSavedBytes(moved, byName, nil)
-	}
 	saved := findBytes(q.File.Name, q.File.Copy)
 	switch named := byName.GetImportFile(); {
 	case !q.File.NameIsId:
-	case named.GetNameIsId() && bytes.Equal(byName.Digest, q.Digest):
+	case named.GetNameIsId() && named.Copy == q.File.Copy && bytes.Equal(byName.Digest, q.Digest):
 		saved = byName // The key may belong to an equal file whose name is this ID.
 	case saved == nil && !named.GetNameIsId():
 		saved = q.findCopyWithoutID(findAny, q.File.Name)
-	case named.GetNameIsId():
-		// A list without IDs may have corrected the file.
-		if latest := q.findLatestVersion(find, byName); bytes.Equal(latest.Digest, q.Digest) && !latest.ImportFile.GetNameIsId() {
-			saved = latest
-		}
 	}
 	if saved != nil {
 		return q.decideSavedBytes(saved, byName, bySource)
@@ -184,37 +163,6 @@ func (q *ImportQuery) decide(findAny keyFinder, byName, bySource *pb.KeyRecord) 
 		}
 	}
 	return nil, api.ImportCheck_STATE_MISSING, ""
-}
-
-// findLatestVersion returns the latest correction of the file of saved, or else saved.
-func (q *ImportQuery) findLatestVersion(find keyFinder, saved *pb.KeyRecord) *pb.KeyRecord {
-	offset := saved.Result.GetOffset()
-	if latest := find(deriveNumericKey(keyKindImportCorrection, q.JobID, saved.ImportFile.GetOriginOffset(offset))); latest.GetResult().GetOffset() > offset {
-		return latest
-	}
-	return saved
-}
-
-// findCorrection returns the correction with other bytes that has superseded saved from another source, or nil.
-func (q *ImportQuery) findCorrection(find keyFinder, saved *pb.KeyRecord) *pb.KeyRecord {
-	latest := q.findLatestVersion(find, saved)
-	if bytes.Equal(latest.Digest, q.Digest) {
-		return nil
-	}
-	// A file that was moved aside stays saved if another one takes its former name, so that one list can hold both.
-	if other := latest.ImportFile; saved.ImportFile.GetIsAddedSource() && !q.File.NameIsId && !other.GetNameIsId() && other.GetFingerprint() != q.File.Fingerprint &&
-		(q.File.SharesName || !bytes.Equal(other.GetName(), q.File.Name)) {
-		return nil
-	}
-	return latest
-}
-
-// hasSibling reports whether byName, which may be nil, shows that another file has the name of correction.
-func hasSibling(correction *api.ImportFile, byName *pb.KeyRecord) bool {
-	named := byName.GetImportFile()
-	// Only an importer that sends RunId is known to send each OriginalOffset that it has.
-	return named.GetSharesName() || named != nil && correction.RunId != 0 &&
-		(correction.OriginalOffset == nil || *correction.OriginalOffset != named.GetOriginOffset(byName.Result.GetOffset()))
 }
 
 // decideChange handles a file of a job whose latest record, saved, has other bytes.

@@ -45,7 +45,8 @@ func (q ImportQuery) excludeOtherIDs(find keyFinder) keyFinder {
 // findCopyWithoutID returns a record of name and q.Digest that has no other ID than q.File, or nil.
 // It prefers the record of the file's inode to the first one from the index q.File.Copy on.
 func (q ImportQuery) findCopyWithoutID(findAny keyFinder, name []byte) *pb.KeyRecord {
-	if saved := q.findMovedFile(findAny, name); saved != nil {
+	if saved, _ := q.checkFingerprint(findAny); saved != nil && bytes.Equal(saved.Digest, q.Digest) && bytes.Equal(saved.ImportFile.GetName(), name) &&
+		!q.File.HasHardLinks && !saved.ImportFile.GetHasHardLinks() {
 		return saved
 	}
 	firstKey := api.FormatImportKey(q.JobID, name, q.Digest, q.File.Copy)
@@ -100,7 +101,7 @@ func (q ImportQuery) lacksID(find keyFinder, saved *pb.KeyRecord) bool {
 }
 
 // makeIDRecords returns the records that give saved the ID of q.File. They expire together with saved.
-func (q ImportQuery) makeIDRecords(find keyFinder, saved *pb.KeyRecord) []*pb.KeyRecord {
+func (q ImportQuery) makeIDRecords(find keyFinder, saved *pb.KeyRecord) (records []*pb.KeyRecord) {
 	file := saved.ImportFile.CloneVT()
 	if file == nil {
 		file = &api.ImportFile{}
@@ -116,15 +117,10 @@ func (q ImportQuery) makeIDRecords(find keyFinder, saved *pb.KeyRecord) []*pb.Ke
 	if latest := find(nameHash); latest.GetResult().GetOffset() <= offset || q.JobID != "" && !latest.ImportFile.GetNameIsId() {
 		hashes = append(hashes, nameHash)
 	}
-	return q.makeAddedRecords(hashes, saved, file)
-}
-
-// makeAddedRecords returns a record of saved with file for each of hashes.
-func (q ImportQuery) makeAddedRecords(hashes [][]byte, saved *pb.KeyRecord, file *api.ImportFile) (records []*pb.KeyRecord) {
 	for _, hash := range hashes {
 		records = append(records, &pb.KeyRecord{
 			KeyHash: hash, Digest: saved.Digest, MetadataHash: q.MetadataHash, TimeUnixMs: saved.TimeUnixMs,
-			Result: &pb.AppendResult{Offset: saved.Result.GetOffset()}, Pinned: true, ImportFile: file,
+			Result: &pb.AppendResult{Offset: offset}, Pinned: true, ImportFile: file,
 		})
 	}
 	return records
@@ -170,25 +166,18 @@ func (r *importIDRequest) sequence(s *sequencer, p *proposal) {
 	}
 }
 
-// planRecords returns nil unless the record at r.offset lacks the ID or the source.
-func (r *importIDRequest) planRecords(find keyFinder) (records []*pb.KeyRecord) {
+// planRecords returns nil unless the record at r.offset lacks the ID.
+func (r *importIDRequest) planRecords(find keyFinder) []*pb.KeyRecord {
 	saved, check := r.query.check(find)
-	// An earlier file of the same import may have taken the name of a renamed file since its check.
-	if check.State == api.ImportCheck_STATE_MISSING || !r.query.File.NameIsId && check.State == api.ImportCheck_STATE_OTHER_SOURCE && saved.Result.GetOffset() != r.offset {
+	if check.State == api.ImportCheck_STATE_MISSING {
 		if saved, check = r.query.checkFingerprint(find); !bytes.Equal(saved.GetDigest(), r.query.Digest) {
 			return nil
 		}
 	}
-	if saved == nil || saved.Result.GetOffset() != r.offset {
+	if !check.GetLacksId() || saved.Result.GetOffset() != r.offset {
 		return nil
 	}
-	if check.LacksId {
-		records = r.query.makeIDRecords(find, saved)
-	}
-	if check.LacksSource {
-		records = append(records, r.query.makeSourceRecords(find, saved)...)
-	}
-	return records
+	return r.query.makeIDRecords(find, saved)
 }
 
 func (r *importIDRequest) makeKeyQuery() func(keyFinder) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -51,10 +52,10 @@ const (
 )
 
 // HashKey returns the hash of a client's idempotency key.
-func HashKey(key string) []byte { return pb.HashKey([]byte(key)) }
+func HashKey(key string) []byte { return hashBytes([]byte(key)) }
 
 func deriveKey(kind keyKind, scope string, name []byte) []byte {
-	return pb.HashKey(append(protowire.AppendString([]byte{byte(kind)}, scope), name...))
+	return hashBytes(append(protowire.AppendString([]byte{byte(kind)}, scope), name...))
 }
 
 func deriveRunKey(streamHash []byte, runIndex uint64) []byte {
@@ -63,6 +64,11 @@ func deriveRunKey(streamHash []byte, runIndex uint64) []byte {
 
 func deriveNumericKey(kind keyKind, jobID string, number uint64) []byte {
 	return deriveKey(kind, jobID, binary.BigEndian.AppendUint64(nil, number))
+}
+
+func hashBytes(data []byte) []byte {
+	hash := sha256.Sum256(data)
+	return slices.Clone(hash[:len(logstore.KeyHash{})])
 }
 
 // applyKey advances state by the key of a batch that starts at offset, and returns the records to store.
@@ -188,8 +194,9 @@ func (a *Append) resolveKeyDuplicate(s *sequencer) (*pb.AppendResult, *api.Error
 			return nil, api.Refusedf(api.Code_CODE_KEY_CONFLICT, "%s", check.Reason)
 		}
 		// A name stays shared if a correction lists only one of its files. Only a record of cluster version 4 has SharesName.
-		if file := a.Batch.ImportFile; file.IsCorrection() && !file.NameIsId && !file.SharesName {
-			file.SharesName = hasSibling(file, s.findKey(deriveKey(keyKindImportName, query.JobID, file.Name)))
+		if file := a.Batch.ImportFile; file.IsCorrection() && !file.NameIsId && !file.SharesName &&
+			s.findKey(deriveKey(keyKindImportName, query.JobID, file.Name)).GetImportFile().GetSharesName() {
+			file.SharesName = true
 		}
 		if check.LacksId && s.set.Host.GetClusterVersion() >= pb.ClusterVersion4 {
 			a.idRecords = query.makeIDRecords(s.findKey, key)
