@@ -2,6 +2,8 @@ package client_test
 
 import (
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,12 +18,14 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestImportBesideOtherRun(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, devcluster.Config{})
 	f.run("BetweenChecks", testOtherRunAdvancesBetweenChecks)
+	f.run("IDEqualsName", testOtherRunSavesIDThatEqualsName)
 	f.run("AfterUnknownOutcome", testDuplicateAfterUnknownOutcome)
 }
 
@@ -31,6 +35,30 @@ func testOtherRunAdvancesBetweenChecks(t *testing.T, f *fixture) {
 	files := []client.ImportFile{
 		makeImportFile(group, "part", string(generateData(1, api.SideloadThresholdBytes))), makeImportFile(group, "part", "small"),
 	}
+	require.NoError(t, f.importBesideOtherRun(files, options))
+}
+
+// The second check of the new file has copy index 1, because the saved file has its name and bytes.
+func testOtherRunSavesIDThatEqualsName(t *testing.T, f *fixture) {
+	group, options := f.createGroup(), client.ImportOptions{JobID: "job"}
+	files := make([]client.ImportFile, 2)
+	for index := range files {
+		files[index] = client.ImportFile{Group: group, Path: filepath.Join(t.TempDir(), "part")}
+		require.NoError(t, os.WriteFile(files[index].Path, []byte("equal"), 0o600))
+	}
+	_, err := f.client.Import(f.ctx, files[:1], options)
+	require.NoError(t, err)
+	files[0].ID, files[1].ID = "first", "part"
+	_, err = f.client.Import(f.ctx, files[:1], options)
+	require.NoError(t, err)
+	violation := f.importBesideOtherRun(files, options)
+	knownbug.ExpectFailure(t, "A concurrent import can call an unchanged file changed", violation)
+	require.ErrorContains(t, violation, "has changed")
+}
+
+// importBesideOtherRun imports two files, which another run saves right after the first check.
+func (f *fixture) importBesideOtherRun(files []client.ImportFile, options client.ImportOptions) error {
+	t := f.t
 	runOther := sync.OnceFunc(func() {
 		_, err := f.client.Import(f.ctx, files, options)
 		assert.NoError(t, err)
@@ -43,8 +71,11 @@ func testOtherRunAdvancesBetweenChecks(t *testing.T, f *fixture) {
 		return err
 	}
 	results, err := f.importWith(client.Config{DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(runAfterCheck)}}, files, options)
-	require.NoError(t, err)
+	if err != nil {
+		return err
+	}
 	require.Equal(t, []bool{true, true}, []bool{results[0].Duplicate, results[1].Duplicate})
+	return nil
 }
 
 // importWith imports files through a new client.

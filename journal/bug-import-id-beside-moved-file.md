@@ -6,6 +6,7 @@
 
 **Cause,** by reading. The file with the ID no longer counts as sharing the name, so the other one is judged by the name's latest record before its fingerprint.
 
-**Open.** No fix was tried.
+**Open.** In d989145 the leader preferred the record of the file's inode, which passed the test. That commit
+[was reverted](bug-import-renamed-and-replaced.md), and this part has not been tested alone.
 
 **Test.** `sidelog.TestImportAddsAnIDBesideAMovedFileOfItsName`, which is expected to fail.

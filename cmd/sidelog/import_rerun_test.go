@@ -24,6 +24,8 @@ func TestImportRerun(t *testing.T) {
 		"RenamedFile":           testImportRenamedFile,
 		"RenamedAndReplaced":    testImportRenamedAndReplacedFile,
 		"RemainingOfBadFlag":    testImportRemainingAfterInvalidFlag,
+		"CorrectedRenamedFile":  testImportCorrectsRenamedFile,
+		"CorrectedWithoutID":    testImportCorrectsWithoutID,
 		"HardLinks":             testImportHardLinks,
 		"DeletedLink":           testImportAfterDeletedLink,
 		"CorrectedSibling":      testImportBesideCorrectedSibling,
@@ -132,6 +134,30 @@ func testImportCorrectsMovedFileAlone(f importFixture) {
 	f.remove("m2")
 	requireCorrection("m3", "ABCDE")
 	f.requireImport("m3 m1 --job-id=j", "ABCDE")
+}
+
+func testImportCorrectsRenamedFile(f importFixture) {
+	f.writeFiles("m0/q=A", "m1/p=B")
+	f.requireImport("m0 m1 --job-id=j", "AB")
+	f.rename("m0/q", "m0/p")
+	f.writeFiles("m0/p=C")
+	f.requireImport("m0 --job-id=j --correct="+f.root+"/m0/p", "ABC")
+	_, stderr, violation := f.tryRun(f.buildArgs("m0 m1 --job-id=j")...)
+	f.requireLog("ABC")
+	knownbug.ExpectFailure(f.t, "A rename combined with a correction can cause a false conflict", violation)
+	require.Regexp(f.t, `m1/p.*has changed`, stderr)
+}
+
+func testImportCorrectsWithoutID(f importFixture) {
+	f.writeFiles("p=A")
+	f.requireManifestImport("A", "p x")
+	f.writeFiles("p=B")
+	f.requireImport("p --job-id=j --correct="+f.root+"/p", "AB")
+	f.rename("p", "q")
+	_, stderr, violation := f.tryRun(append([]string{"import"}, f.writeManifest("manifest.csv", "q x")...)...)
+	f.requireLog("AB")
+	knownbug.ExpectFailure(f.t, "A rename combined with a correction can cause a false conflict", violation)
+	require.Regexp(f.t, `has changed.*offset 0`, stderr)
 }
 
 // An HTTP importer on another host stores a path that this one lacks, and no fingerprint.
