@@ -1,6 +1,17 @@
 package pb
 
-import "github.com/milvale/sidelog/api"
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// HashKey returns the KeyHash of key.
+func HashKey(key []byte) []byte {
+	hash := sha256.Sum256(key)
+	return slices.Clone(hash[:keyHashBytes])
+}
 
 // MakeDuplicateResponse returns the answer to an append that repeats the record's batch.
 func (r *KeyRecord) MakeDuplicateResponse() *api.AppendResponse {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -52,10 +51,10 @@ const (
 )
 
 // HashKey returns the hash of a client's idempotency key.
-func HashKey(key string) []byte { return hashBytes([]byte(key)) }
+func HashKey(key string) []byte { return pb.HashKey([]byte(key)) }
 
 func deriveKey(kind keyKind, scope string, name []byte) []byte {
-	return hashBytes(append(protowire.AppendString([]byte{byte(kind)}, scope), name...))
+	return pb.HashKey(append(protowire.AppendString([]byte{byte(kind)}, scope), name...))
 }
 
 func deriveRunKey(streamHash []byte, runIndex uint64) []byte {
@@ -64,11 +63,6 @@ func deriveRunKey(streamHash []byte, runIndex uint64) []byte {
 
 func deriveNumericKey(kind keyKind, jobID string, number uint64) []byte {
 	return deriveKey(kind, jobID, binary.BigEndian.AppendUint64(nil, number))
-}
-
-func hashBytes(data []byte) []byte {
-	hash := sha256.Sum256(data)
-	return slices.Clone(hash[:len(logstore.KeyHash{})])
 }
 
 // applyKey advances state by the key of a batch that starts at offset, and returns the records to store.
