@@ -8,5 +8,6 @@
 
 **Fix.** Such a recovery adds the cursor `lost-snapshot` at the first offset, and says so. The cost is that the operator must delete it.
 An independent model tester of this fix found that, as a 257th cursor, it made backups unrestorable. It no longer counts towards the limit.
+That tester also found no cursor if the recovery fell back to an earlier snapshot that a kept, unapplied truncation then dropped (`TestCursorReplacesASnapshotThatAKeptTruncationDrops`).
 
 **Tests.** `logmerge.TestCursorReplacesASnapshotThatTheRecoveryDrops`, `backup.TestCursorOfALostSnapshotIsRestoredBesideTheMaximumOfOthers`.

@@ -49,8 +49,8 @@ type merger struct {
 	partialRecordCount uint64
 	// snapshot is the latest one in the kept entries that State covers, or nil.
 	snapshot *api.Snapshot
-	// hasUnappliedSnapshot means that a kept entry after State holds one.
-	hasUnappliedSnapshot bool
+	// unappliedSnapshot is the latest one in the kept entries after State, or nil.
+	unappliedSnapshot *api.Snapshot
 	// unappliedKeyCount counts the key records of the kept entries after State.
 	unappliedKeyCount uint64
 	// laterSettings holds the last command for each result of getSettingName.

@@ -32,7 +32,11 @@ func (m *merger) finishState() {
 
 // replaceLostSnapshot adds a cursor if no snapshot is left, because truncate_consumed would then follow the other cursors alone.
 func (m *merger) replaceLostSnapshot() {
-	if state := m.State; state.Snapshot == nil && !m.hasUnappliedSnapshot && m.Report.FirstOffset < m.Report.NextOffset {
+	// A kept truncation that the state lacks can drop a snapshot too.
+	remains := func(snapshot *api.Snapshot) bool {
+		return snapshot != nil && snapshot.CoversBefore >= m.Report.FirstOffset
+	}
+	if state := m.State; !remains(state.Snapshot) && !remains(m.unappliedSnapshot) && m.Report.FirstOffset < m.Report.NextOffset {
 		state.Cursors = slices.DeleteFunc(state.Cursors, func(cursor *api.Cursor) bool { return cursor.Name == api.LostSnapshotCursor })
 		state.Cursors = append(state.Cursors, &api.Cursor{Name: api.LostSnapshotCursor, Offset: min(m.Report.FirstOffset, state.NextOffset)})
 		m.Report.AddedCursor = api.LostSnapshotCursor
@@ -45,7 +49,7 @@ func (m *merger) observeSnapshots(entry *logstore.Entry, offset, nextOffset uint
 		switch covers := batch.SnapshotCoversBefore; {
 		case covers == nil || offset+uint64(batch.RecordCount) > nextOffset:
 		case entry.Index > m.State.Index:
-			m.hasUnappliedSnapshot = true
+			m.unappliedSnapshot = &api.Snapshot{Offset: offset, CoversBefore: *covers}
 		case *covers >= m.snapshot.GetCoversBefore():
 			m.snapshot = &api.Snapshot{Offset: offset, CoversBefore: *covers}
 		}

@@ -27,3 +27,11 @@ func TestCursorReplacesASnapshotThatTheRecoveryDrops(t *testing.T) {
 		}
 	}
 }
+
+func TestCursorReplacesASnapshotThatAKeptTruncationDrops(t *testing.T) {
+	m := &merger{}
+	m.State = &pb.GroupState{FirstOffset: 2, NextOffset: 12, Snapshot: &api.Snapshot{Offset: 10, CoversBefore: 2}}
+	m.Report = &api.RecoverGroupResponse{FirstOffset: 4, NextOffset: 12}
+	m.replaceLostSnapshot()
+	require.EqualExportedValues(t, []*api.Cursor{{Name: api.LostSnapshotCursor, Offset: 4}}, m.State.Cursors)
+}
