@@ -14,4 +14,4 @@ So do bulk reads if other pools, such as those of tails, have borrowed the remai
 
 **Test.** `TestDownloadsFromAHungLeaderBlockNoLocalRead`.
 
-**Downloads from other nodes.** The same tester then saw one wait 20 s behind the hung ones. One source now has at most 12 pending downloads, which that test checks too.
+**Downloads from other nodes.** The same tester then saw one wait 20 s behind the hung ones. One source now has at most three quarters of the pending downloads, which that test checks too. Its other groups wait behind them.

@@ -59,6 +59,15 @@ func (m *clientMemory) evictStalledCalls(ctx context.Context) {
 }
 
 func (m *clientMemory) coverShortages(shortages map[*memory.Pool]memory.Shortage) {
+	// The response pools share a reserve, so a stalled call of one can block another.
+	responsePools := []*memory.Pool{m.responses, m.forwarded.responses, m.relayed.responses}
+	for _, short := range responsePools {
+		for _, pool := range responsePools {
+			if shortages[short].IsBlocked && shortages[pool].SizeBytes == 0 {
+				shortages[pool] = memory.Shortage{SizeBytes: shortages[short].SizeBytes}
+			}
+		}
+	}
 	freedBytes, isDisconnected := map[*memory.Pool]int64{}, map[*session]bool{}
 	for _, call := range m.listStalledCalls(shortages) {
 		switch {

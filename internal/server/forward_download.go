@@ -17,8 +17,10 @@ import (
 // forwardedDownloadBytes covers the flow-control window, the message that is being received and the one that is being sent.
 const forwardedDownloadBytes = 3 * api.MaxChunkBytes
 
-// maxPendingDownloadsPerLink keeps one hung node from taking all of clientMemory.pendingDownloads.
-const maxPendingDownloadsPerLink = 12
+// getPendingDownloadsPerLink keeps one hung node from taking all of pendingDownloads.
+func (m *clientMemory) getPendingDownloadsPerLink() int64 {
+	return max(1, m.pendingDownloads.ReservedBytes/forwardedDownloadBytes*3/4)
+}
 
 // routedDownload is a ReadRecord call that continues on another replica if its source fails or is damaged.
 type routedDownload struct {

@@ -86,7 +86,7 @@ func (p *peerLinks) getLink(address string) *peerLink {
 	defer p.mutex.Unlock()
 	link := p.links[address]
 	if link == nil || link.ctx.Err() != nil {
-		link = &peerLink{instance: p.instance, address: address, useTime: time.Now(), pendingDownloads: make(chan struct{}, maxPendingDownloadsPerLink)}
+		link = &peerLink{instance: p.instance, address: address, useTime: time.Now(), pendingDownloads: make(chan struct{}, p.instance.server.clientMemory.getPendingDownloadsPerLink())}
 		link.ctx, link.close = context.WithCancel(p.ctx)
 		p.links[address] = link
 		go link.monitor()

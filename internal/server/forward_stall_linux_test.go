@@ -96,3 +96,13 @@ func TestDownloadFromAHungLeaderContinuesOnAnEntryNodeThatNowLeads(t *testing.T)
 		}
 	}
 }
+
+func TestBlockedResponsePoolEvictsStalledCallsOfThePoolsThatShareItsReserve(t *testing.T) {
+	budget, err := memory.NewBudget(memory.MinBudgetBytes)
+	require.NoError(t, err)
+	m := newClientMemory("node", budget)
+	shortages := map[*memory.Pool]memory.Shortage{m.responses: {SizeBytes: 1, IsBlocked: true}}
+	m.coverShortages(shortages)
+	call := &activeCall{responses: m.forwarded.responses, unsentBytes: 1}
+	require.Same(t, m.forwarded.responses, call.findStall(time.Now(), shortages).pool)
+}
