@@ -34,6 +34,8 @@ const (
 	drainTimeout = 5 * time.Second
 	// stopTimeout bounds the wait for running requests after that.
 	stopTimeout = 5 * time.Second
+	// exitTimeout bounds a whole stop, because disk I/O that hangs cannot be cancelled.
+	exitTimeout = 40 * time.Second
 	// reopenDelay keeps a store that is lost repeatedly from causing a busy loop.
 	reopenDelay = 200 * time.Millisecond
 	// powerLossExitCode is what a shell reports for SIGKILL.
@@ -68,6 +70,7 @@ type server struct {
 
 // Run serves until ctx ends or a fatal error occurs. When ctx ends, it transfers
 // the node's leaderships, lets running requests finish and returns nil.
+// The process must exit after an error, because the store may still be open.
 func Run(ctx context.Context, config Config) error {
 	config.applyDefaults()
 	if err := config.validate(); err != nil {
@@ -102,12 +105,32 @@ func Run(ctx context.Context, config Config) error {
 		tasks.Wait()
 	}()
 
+	ctx, beginExit := context.WithCancelCause(ctx)
+	defer beginExit(nil)
+	result := make(chan error, 1)
+	go func() { result <- s.runInstances(ctx, beginExit) }()
+	select {
+	case err := <-result:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(exitTimeout):
+		return fmt.Errorf("%w; the store in %s did not close within %v, so the next start recovers it as after a kill",
+			context.Cause(ctx), config.Directory, exitTimeout)
+	}
+}
+
+// runInstances replaces each lost store, and calls beginExit before it closes a store that has failed otherwise.
+func (s *server) runInstances(ctx context.Context, beginExit context.CancelCauseFunc) error {
 	for ctx.Err() == nil {
-		err := s.runInstance(ctx)
+		err := s.runInstance(ctx, beginExit)
 		if !errors.Is(err, node.ErrStoreLost) {
 			return err
 		}
-		config.Logger.Warn("opening the data directory again", "error", err)
+		s.config.Logger.Warn("opening the data directory again", "error", err)
 		wakeup.Sleep(ctx, reopenDelay)
 	}
 	return nil
@@ -152,7 +175,7 @@ func newServer(config Config) (*server, error) {
 }
 
 // runInstance opens the store and serves it until ctx ends or the store fails.
-func (s *server) runInstance(ctx context.Context) error {
+func (s *server) runInstance(ctx context.Context, beginExit context.CancelCauseFunc) error {
 	startTime := time.Now()
 	current, err := s.openInstance()
 	if err != nil {
@@ -173,6 +196,10 @@ func (s *server) runInstance(ctx context.Context) error {
 		err = errors.Join(current.node.Err(), current.placement.Err())
 	}
 	s.instance.Store(nil)
+	// A lost store is marked when it has closed. An earlier exit would let it vote again.
+	if !errors.Is(err, node.ErrStoreLost) {
+		beginExit(err)
+	}
 	return errors.Join(err, current.close())
 }
 
