@@ -6,6 +6,6 @@
 - **Fix:** a store over its quota reports `SpaceImportsRefused` in its pings instead, as a full one does, and stays evidence for the degradation detector.
   On real processes the verdict is WARNING, and a leader under a quota still hands over: the third upload passes.
 - **Rejected:** evidence for the detector alone, because it marks no node while symptoms are widespread. No test shows a refused upload with that variant.
-- **Open:** side writes that get another error, or stall, still set `PayloadsFail`, with the same verdict. A fix needs a new `pb.Problem`
-  and a look at each use of `StoreStatus.Stalled`. It was not attempted.
-- **Tests:** `TestQuotaOnAllNodesLeavesGroupAvailable`, `TestManyLeadersOverQuotaHandOver`. `TestFailedSideWritesOnAllNodesLeaveGroupAvailable` is expected to fail.
+- **Same verdict** for side writes that get another error, or stall. A leader now reports `PROBLEM_PAYLOADS_FAIL` for such a voter while it keeps up.
+  That voter is unhealthy, and counts as storing. One that lags behind a payload still has `PROBLEM_DISK_STALLED`. Handovers use `StoreStatus.Stalled` as before.
+- **Tests:** `TestQuotaOnAllNodesLeavesGroupAvailable`, `TestManyLeadersOverQuotaHandOver`, `TestFailedSideWritesOnAllNodesLeaveGroupAvailable`, `TestMajorityThatLacksAPayloadMakesGroupUnavailable`.

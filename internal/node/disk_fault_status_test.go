@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/health"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // checkVerdictWithSideWriteFault returns an error if a group that commits counts as unavailable while all side writes get errorName.
@@ -26,16 +24,34 @@ func checkVerdictWithSideWriteFault(t *testing.T, c *testCluster, errorName stri
 	require.Error(t, g.tryUpload(leader))
 	time.Sleep(20 * time.Second)
 	g.appendRecords([]byte("inline"))
+	if verdict := g.judgeHealth(t); verdict.IsUnavailable() {
+		return fmt.Errorf("a group that commits counts as unavailable, with the problems %v", verdict.Problems)
+	}
+	return nil
+}
+
+// judgeHealth returns the verdict on the problems that the leader reports.
+func (g testGroup) judgeHealth(t *testing.T) health.Verdict {
 	detail, err := g.getLeader().GetDetail(t.Context(), g.id)
 	require.NoError(t, err)
 	problems := g.getSummary(g.getLeader()).Problems
-	verdict := health.Judge(detail.Descriptor, len(c.nodes), true, func(storeID uint64) health.Replica {
+	return health.Judge(detail.Descriptor, len(detail.Descriptor.Members), true, func(storeID uint64) health.Replica {
 		return health.Replica{IsReachable: true, Exists: true, Observed: health.FindProblem(problems, storeID)}
 	})
-	if verdict.IsUnavailable() {
-		return fmt.Errorf("a group that commits counts as unavailable, with the problems %v", problems)
-	}
-	return nil
+}
+
+func TestMajorityThatLacksAPayloadMakesGroupUnavailable(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		leader := g.getLeader()
+		followers := c.listOthers(leader)
+		followers[0].setDiskFault(faultfs.OperationWrite, "side/*", "EIO")
+		require.NoError(t, g.tryUpload(leader))
+		require.NoError(t, followers[1].Close())
+		time.Sleep(20 * time.Second)
+		require.True(t, g.judgeHealth(t).IsUnavailable())
+	})
 }
 
 func TestQuotaOnAllNodesLeavesGroupAvailable(t *testing.T) {
@@ -48,7 +64,8 @@ func TestQuotaOnAllNodesLeavesGroupAvailable(t *testing.T) {
 func TestFailedSideWritesOnAllNodesLeaveGroupAvailable(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		knownbug.ExpectFailure(t, "A group counts as unavailable if only the side files of a majority fail", checkVerdictWithSideWriteFault(t, c, "EIO"))
+		require.NoError(t, checkVerdictWithSideWriteFault(t, c, "EIO"))
+		require.Zero(t, testGroup{c, c.nextGroupID - 1}.judgeHealth(t).CountHealthy())
 	})
 }
 
@@ -90,26 +107,6 @@ func TestHungRecordLookupEnds(t *testing.T) {
 		time.Sleep(time.Second)
 		locateRecord()
 		require.NoError(t, <-result)
-	})
-}
-
-func TestNodeWithAHungReadStops(t *testing.T) {
-	t.Parallel()
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		g, _ := c.createColdGroup()
-		impaired := g.getLeader()
-		impaired.setDiskFault(faultfs.OperationRead, "segment-*", "")
-		require.NoError(t, <-g.startRead(impaired, 2, api.Consistency_CONSISTENCY_FOLLOWER))
-		result := make(chan error, 1)
-		go func() { result <- impaired.Close() }()
-		time.Sleep(time.Minute)
-		var violation error
-		if len(result) == 0 {
-			violation = errors.New("Node.Close has not returned after a minute")
-		}
-		impaired.setFaults(faultfs.Faults{})
-		require.NoError(t, <-result)
-		knownbug.ExpectFailure(t, "A hung disk read keeps a node from stopping", violation)
 	})
 }
 

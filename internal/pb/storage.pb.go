@@ -40,6 +40,8 @@ const (
 	Problem_PROBLEM_HALTED  Problem = 9
 	// The member has every entry, and its store has no space for a payload. No leader reports it.
 	Problem_PROBLEM_NO_SPACE Problem = 10
+	// The member keeps up, and its store's side writes fail or stall. Needs cluster version 4.
+	Problem_PROBLEM_PAYLOADS_FAIL Problem = 11
 )
 
 // Enum value maps for Problem.
@@ -56,6 +58,7 @@ var (
 		8:  "PROBLEM_MISSING",
 		9:  "PROBLEM_HALTED",
 		10: "PROBLEM_NO_SPACE",
+		11: "PROBLEM_PAYLOADS_FAIL",
 	}
 	Problem_value = map[string]int32{
 		"PROBLEM_NONE":           0,
@@ -69,6 +72,7 @@ var (
 		"PROBLEM_MISSING":        8,
 		"PROBLEM_HALTED":         9,
 		"PROBLEM_NO_SPACE":       10,
+		"PROBLEM_PAYLOADS_FAIL":  11,
 	}
 )
 
@@ -3090,7 +3094,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"EntryRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last*\x83\x02\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last*\x9e\x02\n" +
 	"\aProblem\x12\x10\n" +
 	"\fPROBLEM_NONE\x10\x00\x12\x17\n" +
 	"\x13PROBLEM_UNREACHABLE\x10\x01\x12\x17\n" +
@@ -3103,7 +3107,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0fPROBLEM_MISSING\x10\b\x12\x12\n" +
 	"\x0ePROBLEM_HALTED\x10\t\x12\x14\n" +
 	"\x10PROBLEM_NO_SPACE\x10\n" +
-	"B(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
+	"\x12\x19\n" +
+	"\x15PROBLEM_PAYLOADS_FAIL\x10\vB(Z&github.com/milvale/sidelog/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_storage_proto_rawDescOnce sync.Once

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
@@ -111,7 +112,7 @@ func (l *leaderState) recordTransferFailure(tick uint64) {
 
 func (l *leaderState) isHandoverDelayed(tick uint64, f *follower) bool {
 	retryTicks := uint64(handoverRetryTicks)
-	if l.isStalled {
+	if l.diskProblem != pb.Problem_PROBLEM_NONE {
 		// Its writes fail anyway, so the delay only gives the other followers their turn.
 		retryTicks = 2 * handoverPauseTicks
 	}

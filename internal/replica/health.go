@@ -65,10 +65,10 @@ func (r *replica) assessFollower(f *follower) followerHealth {
 		h.state = lagBeyondLimit
 	}
 	switch {
+	case h.state == lagWithinLimit:
+		h.problem = r.set.getDiskProblem(store)
 	case store.Stalled:
 		h.problem = pb.Problem_PROBLEM_DISK_STALLED
-	case h.state == lagWithinLimit:
-		h.problem = pb.Problem_PROBLEM_NONE
 	case h.state == lagUnmeasured:
 		h.problem = pb.Problem_PROBLEM_UNCONFIRMED
 	case isFull:
@@ -81,10 +81,22 @@ func (r *replica) assessFollower(f *follower) followerHealth {
 	return h
 }
 
+// getDiskProblem returns the problem of a member on store that lacks no entry.
+func (s *Set) getDiskProblem(store StoreStatus) pb.Problem {
+	switch {
+	case !store.Stalled:
+		return pb.Problem_PROBLEM_NONE
+	case store.OnlyPayloadsFail && s.Host.GetClusterVersion() >= pb.ClusterVersion4:
+		return pb.Problem_PROBLEM_PAYLOADS_FAIL
+	default:
+		return pb.Problem_PROBLEM_DISK_STALLED
+	}
+}
+
 // tickHealth records the members' health. It reports whether a measurement can still time out.
 func (r *replica) tickHealth() (isMeasuring bool) {
-	if isStalled := r.set.Host.GetStore(r.set.StoreID).Stalled; isStalled != r.leader.isStalled {
-		r.leader.isStalled = isStalled
+	if problem := r.set.getDiskProblem(r.set.Host.GetStore(r.set.StoreID)); problem != r.leader.diskProblem {
+		r.leader.diskProblem = problem
 		r.set.totals.HealthChangeCount++
 	}
 	for i := range r.leader.followers {
@@ -111,8 +123,8 @@ func (r *replica) isCaughtUp(f *follower) bool {
 // with Totals.HealthChangeCount, which tells the reporter to look again.
 func (r *replica) summarizeHealth(summary *pb.ReplicaSummary) {
 	summary.HasProblemList = true
-	if r.leader.isStalled {
-		summary.Problems = append(summary.Problems, &pb.MemberProblem{StoreId: r.set.StoreID, Problem: pb.Problem_PROBLEM_DISK_STALLED})
+	if r.leader.diskProblem != pb.Problem_PROBLEM_NONE {
+		summary.Problems = append(summary.Problems, &pb.MemberProblem{StoreId: r.set.StoreID, Problem: r.leader.diskProblem})
 	}
 	commit := r.raft.GetCommit()
 	for i := range r.leader.followers {

@@ -98,8 +98,10 @@ type StoreStatus struct {
 	// CannotSend means that none of its messages reaches this store, even if it is Live.
 	CannotSend bool
 	// Stalled means that its WAL has stopped syncing, or that it cannot store payloads.
-	Stalled  bool
-	Draining bool
+	Stalled bool
+	// OnlyPayloadsFail means that it is Stalled although its WAL syncs.
+	OnlyPayloadsFail bool
+	Draining         bool
 	// Degraded means that it should lead no group that a healthy store can lead.
 	Degraded bool
 	Space    disk.SpaceLevel

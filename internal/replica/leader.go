@@ -48,10 +48,10 @@ type leaderState struct {
 	commitStall  commitStall
 	// nextHandoverTick lets the queued proposals pass between two transfers.
 	nextHandoverTick uint64
-	// isStalled is this store's StoreStatus.Stalled at the last tick.
-	isStalled bool
-	catchUps  catchUpList
-	load      leaderLoad
+	// diskProblem is getDiskProblem of this store at the last tick.
+	diskProblem pb.Problem
+	catchUps    catchUpList
+	load        leaderLoad
 	// isWakeQueued means that the replica is in wakeQueue.leaders.
 	isWakeQueued bool
 }

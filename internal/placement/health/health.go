@@ -114,11 +114,11 @@ func (v Verdict) IsHealthy() bool { return len(v.Problems) == 0 && !v.IsUnderRep
 func (v Verdict) IsUnderReplicated() bool { return v.CountHealthy() < v.ReplicaCount }
 
 // IsUnavailable reports whether the group cannot commit. A damaged file does not keep a voter from storing entries,
-// and a full one that falls behind has PROBLEM_DISK_FULL.
+// and one that falls behind for lack of a payload has PROBLEM_DISK_FULL or PROBLEM_DISK_STALLED.
 func (v Verdict) IsUnavailable() bool {
 	storingCount := v.CountHealthy()
 	for _, entry := range v.Problems {
-		if entry.Problem == pb.Problem_PROBLEM_DAMAGED || entry.Problem == pb.Problem_PROBLEM_NO_SPACE {
+		if entry.Problem == pb.Problem_PROBLEM_DAMAGED || entry.Problem == pb.Problem_PROBLEM_NO_SPACE || entry.Problem == pb.Problem_PROBLEM_PAYLOADS_FAIL {
 			storingCount++
 		}
 	}
@@ -135,6 +135,7 @@ var problemTexts = map[pb.Problem]string{
 	pb.Problem_PROBLEM_DAMAGED:        "has damaged side files, entries or tables",
 	pb.Problem_PROBLEM_MISSING:        "has no replica",
 	pb.Problem_PROBLEM_NO_SPACE:       "has no space for payloads",
+	pb.Problem_PROBLEM_PAYLOADS_FAIL:  "cannot write side files",
 	pb.Problem_PROBLEM_HALTED:         "has halted its replica",
 }
 

@@ -69,7 +69,7 @@ func (i Inventory) judgeGroup(groupID uint64) groupVerdict {
 		}
 		if state.IsReachable && !state.IsHalted {
 			usableCount++
-			if !summary.GetWithholdsVote() && slices.Contains([]pb.Problem{pb.Problem_PROBLEM_NONE, pb.Problem_PROBLEM_DAMAGED, pb.Problem_PROBLEM_LAGGING, pb.Problem_PROBLEM_NEEDS_SNAPSHOT}, state.Observed) {
+			if !summary.GetWithholdsVote() && slices.Contains([]pb.Problem{pb.Problem_PROBLEM_NONE, pb.Problem_PROBLEM_DAMAGED, pb.Problem_PROBLEM_PAYLOADS_FAIL, pb.Problem_PROBLEM_LAGGING, pb.Problem_PROBLEM_NEEDS_SNAPSHOT}, state.Observed) {
 				storingCount++
 			}
 		}
