@@ -128,7 +128,16 @@ func runImport(ctx context.Context, root *keyRange, args []string) error {
 		}
 		pathsByName[name] = path
 	}
-	return root.importFiles(ctx, *jobID, flags.Args(), func(path string, r *keyRange, result client.ImportResult) {
+	directory, err := os.MkdirTemp("", "tsdb-input-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	inputs, err := copyInputs(flags.Args(), directory)
+	if err != nil {
+		return err
+	}
+	return root.importFiles(ctx, *jobID, inputs, func(path string, r *keyRange, result client.ImportResult) {
 		fmt.Printf("%q range=%s offset=%d duplicate=%t\n", path, r.group.Name(), result.Offset, result.Duplicate)
 	})
 }

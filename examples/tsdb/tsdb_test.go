@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/csv"
 	"fmt"
@@ -46,6 +47,7 @@ type harness struct {
 	directory string
 	// globalArgs precede every command.
 	globalArgs []string
+	input      io.Reader
 
 	mutex  sync.Mutex
 	random *rand.Rand
@@ -67,7 +69,7 @@ func (h *harness) start(args ...string) *process {
 	defer writer.Close()
 	command := exec.Command(os.Args[0], slices.Concat([]string{"--addr", strings.Join(h.cluster.Addresses(), ",")}, h.globalArgs, args)...)
 	command.Env = append(os.Environ(), runMainVariable+"=1", "TMPDIR="+h.directory)
-	command.Stdout, command.Stderr = writer, h.t.Output()
+	command.Stdin, command.Stdout, command.Stderr = h.input, writer, h.t.Output()
 	started, err := devcluster.StartProcess(command)
 	require.NoError(h.t, err)
 	h.t.Cleanup(func() {
@@ -364,4 +366,15 @@ func TestReadPointsNamesTheInvalidRow(t *testing.T) {
 		_, err := readPoints(strings.NewReader("cpu,1,1\n" + row))
 		require.ErrorContains(t, err, "row 2", "row %q", row)
 	}
+}
+
+func TestImportOfAPipeReachesEachRange(t *testing.T) {
+	h := newHarness(t, devcluster.Config{})
+	h.run("split", "host20")
+	content, err := os.ReadFile(h.generateFiles("night", 1)[0])
+	require.NoError(t, err)
+	h.input = bytes.NewReader(content)
+	h.run("import", "--job-id", "night", "/dev/stdin")
+	h.input = nil
+	h.checkQuery(h.startReplica("a"))
 }

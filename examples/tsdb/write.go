@@ -32,36 +32,55 @@ func (r *keyRange) write(ctx context.Context, points []point) error {
 	return r.forEachChild(ctx, func(child *keyRange) error { return child.write(ctx, points) })
 }
 
+// inputFile is a CSV file and its copy. Each range reads the copy, because a pipe can be read only once, and a file can change.
+type inputFile struct{ path, copyPath string }
+
+// copyInputs copies the files at paths into directory.
+func copyInputs(paths []string, directory string) ([]inputFile, error) {
+	inputs := make([]inputFile, len(paths))
+	for i, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			return nil, err
+		}
+		inputs[i] = inputFile{path, filepath.Join(directory, fmt.Sprintf("%d.csv", i))}
+		if err := os.WriteFile(inputs[i].copyPath, content, 0o600); err != nil {
+			return nil, err
+		}
+	}
+	return inputs, nil
+}
+
 // importFiles converts CSV files to SSTables and imports those. jobID and a file's
 // base name identify it. Its bytes could not: equal rows from two sources count twice.
 //
 // It always starts at the root, also if that has split: a file that an earlier
 // run committed there is then recognized by its key, instead of being divided
 // and added to the children as well.
-func (r *keyRange) importFiles(ctx context.Context, jobID string, paths []string, onImported func(path string, r *keyRange, result client.ImportResult)) error {
+func (r *keyRange) importFiles(ctx context.Context, jobID string, inputs []inputFile, onImported func(path string, r *keyRange, result client.ImportResult)) error {
 	directory, err := os.MkdirTemp("", "tsdb-import-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
 	var files []client.ImportFile
-	sourcePaths := make(map[string]string)
-	for i, path := range paths {
+	sources := make(map[string]inputFile)
+	for i, input := range inputs {
 		tablePath := filepath.Join(directory, fmt.Sprintf("%d.sst", i))
-		if hasPoints, err := r.convertFile(path, tablePath); err != nil {
-			return fmt.Errorf("convert %s: %w", path, err)
+		if hasPoints, err := r.convertFile(input.copyPath, tablePath); err != nil {
+			return fmt.Errorf("convert %s: %w", input.path, err)
 		} else if hasPoints {
 			options := []client.AppendOption{client.WithMetadata([]byte(tableRecord))}
-			files = append(files, client.ImportFile{Group: r.group, Path: tablePath, Name: filepath.Base(path), Options: options})
-			sourcePaths[tablePath] = path
+			files = append(files, client.ImportFile{Group: r.group, Path: tablePath, Name: filepath.Base(input.path), Options: options})
+			sources[tablePath] = input
 		}
 	}
 
-	var childPaths []string
+	var childInputs []inputFile
 	for len(files) > 0 {
 		results, err := r.client.Import(ctx, files, client.ImportOptions{JobID: jobID, OnDone: func(i int, result client.ImportResult) {
 			if result.Err == nil {
-				onImported(sourcePaths[files[i].Path], r, result)
+				onImported(sources[files[i].Path].path, r, result)
 			}
 		}})
 		if err == nil {
@@ -71,12 +90,12 @@ func (r *keyRange) importFiles(ctx context.Context, jobID string, paths []string
 			return err
 		}
 		failedIndex := slices.IndexFunc(results, func(result client.ImportResult) bool { return result.Err != nil })
-		childPaths, files = append(childPaths, sourcePaths[files[failedIndex].Path]), files[failedIndex+1:]
+		childInputs, files = append(childInputs, sources[files[failedIndex].Path]), files[failedIndex+1:]
 	}
-	if len(childPaths) == 0 {
+	if len(childInputs) == 0 {
 		return nil
 	}
-	return r.forEachChild(ctx, func(child *keyRange) error { return child.importFiles(ctx, jobID, childPaths, onImported) })
+	return r.forEachChild(ctx, func(child *keyRange) error { return child.importFiles(ctx, jobID, childInputs, onImported) })
 }
 
 // convertFile writes the points of a CSV file that lie in the range as an

@@ -1,0 +1,7 @@
+# After a split, `tsdb import` of a pipe saved nothing
+
+- **Found by** an independent model tester of clients and examples.
+- **Showed:** `tsdb import --job-id night <(zcat points.csv.gz)` printed nothing and exited with 0, in 3 of 3 runs. Before the first split it saved every row.
+- **Cause:** each range read the path again. The sealed root consumed the pipe, and its children found no rows. A file that changed between two reads could be saved as a mix.
+- **Fix:** the import reads each input once, into a temporary copy that all ranges use. That costs the inputs' size in `TMPDIR`.
+- **Test:** `TestImportOfAPipeReachesEachRange`.
