@@ -33,7 +33,7 @@ var rules = map[string]rule{
 	api.Log_ReadRecord_FullMethodName:   requireAnywhere(security.RoleRead),
 	api.Log_Subscribe_FullMethodName:    requireAnywhere(security.RoleRead),
 
-	api.Cluster_ResolveGroups_FullMethodName:       requireOnGroups(security.RoleRead),
+	api.Cluster_ResolveGroups_FullMethodName:       authorizeLookup,
 	api.Cluster_ListGroups_FullMethodName:          requireOnPrefix(security.RoleRead),
 	api.Cluster_GetClusterStatus_FullMethodName:    requireAnywhere(security.RoleRead),
 	api.Cluster_GetOverview_FullMethodName:         requireAnywhere(security.RoleRead),
@@ -104,6 +104,26 @@ func requireOnGroups(role security.Role) rule {
 			}
 		}
 		return caller.identity.AuthorizeAny(role)
+	}
+}
+
+// authorizeLookup refuses only a request without a permitted name, because clients merge unrelated lookups. redactRoutes refuses the other names.
+func authorizeLookup(caller *session, request any) error {
+	err := caller.identity.AuthorizeAny(security.RoleRead)
+	for _, name := range request.(*api.ResolveGroupsRequest).GetGroups() {
+		if err = caller.identity.Authorize(security.RoleRead, name); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// redactRoutes replaces the route of each name that identity may not read with the refusal.
+func redactRoutes(request *api.ResolveGroupsRequest, response *api.Routes, identity *security.Identity) {
+	for i, name := range request.Groups {
+		if err := identity.Authorize(security.RoleRead, name); err != nil {
+			response.Routes[i] = &api.Route{Group: name, Error: api.AsError(err)}
+		}
 	}
 }
 

@@ -200,3 +200,23 @@ func TestWriterSupersedesDeletionsAndCreatesNoGroup(t *testing.T) {
 		requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
 	}
 }
+
+func TestForbiddenNameFailsNoOtherNameOfItsLookup(t *testing.T) {
+	t.Parallel()
+	directory := createCertificates(t).OutputDirectory
+	c := startCluster(t, Config{CertDirectory: directory})
+	c.createGroup(c.addresses[0], "team.a")
+	c.createGroup(c.addresses[0], "other")
+	for _, address := range c.addresses {
+		cluster := api.NewClusterClient(newTLSCaller(t, directory, "reader").dial(address))
+		response, err := cluster.ResolveGroups(t.Context(), &api.ResolveGroupsRequest{Groups: []string{"other", "missing", "team.a"}})
+		require.NoError(t, err)
+		require.NotZero(t, response.Routes[2].GroupId)
+		for _, route := range response.Routes[:2] {
+			require.Equal(t, api.Code_CODE_PERMISSION_DENIED, route.Error.GetCode())
+			require.EqualExportedValues(t, &api.Route{Group: route.Group, Error: route.Error}, route)
+		}
+		_, err = cluster.ResolveGroups(t.Context(), &api.ResolveGroupsRequest{Groups: []string{"other", "missing"}})
+		requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
+	}
+}

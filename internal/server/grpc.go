@@ -88,6 +88,9 @@ func (s *server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	if status, ok := response.(*api.ClusterStatus); ok && err == nil {
 		redactClusterStatus(status, getSession(ctx).identity)
 	}
+	if lookup, ok := request.(*api.ResolveGroupsRequest); ok && err == nil {
+		redactRoutes(lookup, response.(*api.Routes), getSession(ctx).identity)
+	}
 	return response, s.metrics.countError(err)
 }
 
