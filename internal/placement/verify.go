@@ -47,6 +47,8 @@ type verification struct {
 	prefix    string
 	addresses map[uint64]string // of all stores, for messages
 	reachable map[uint64]string // the stores that have answered every call so far
+	// isFormer marks the decommissioned and lost stores, which need not answer.
+	isFormer map[uint64]bool
 	// pending holds the groups without a verdict.
 	pending  map[uint64]*groupCheck
 	response *api.VerifyResponse
@@ -64,7 +66,7 @@ const nodeSubject = 0
 func newVerification(l *leader, prefix string) *verification {
 	return &verification{
 		leader: l, prefix: prefix, response: &api.VerifyResponse{},
-		addresses: map[uint64]string{}, reachable: map[uint64]string{},
+		addresses: map[uint64]string{}, reachable: map[uint64]string{}, isFormer: map[uint64]bool{},
 		checkedIDs: map[uint64]bool{}, failures: map[uint64]*metapb.VerificationFailure{},
 	}
 }
@@ -90,7 +92,7 @@ func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.V
 		groups, _ := l.service.catalog.ListGroups(request.Prefix, "", 1)
 		hasGroup = hasGroup || len(groups) > 0
 		for _, node := range c.GetStatus().Nodes {
-			v.addresses[node.StoreId] = node.Address
+			v.addresses[node.StoreId], v.isFormer[node.StoreId] = node.Address, !overview.IsMember(node)
 			if node.Live || overview.IsMember(node) {
 				v.reachable[node.StoreId] = node.Address
 			}
@@ -314,7 +316,9 @@ func (v *verification) findOrphans(ctx context.Context) {
 func (v *verification) recordFailures(failures map[uint64]error) {
 	for storeID, err := range failures {
 		delete(v.reachable, storeID)
-		v.recordError(nodeSubject, "node %s cannot be checked: %v", v.addresses[storeID], err)
+		if !v.isFormer[storeID] {
+			v.recordError(nodeSubject, "node %s cannot be checked: %v", v.addresses[storeID], err)
+		}
 	}
 }
 
