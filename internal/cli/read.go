@@ -76,6 +76,11 @@ func findStartOffset(ctx context.Context, s *session, group *client.Group, flags
 	if s.command.Flags().Changed("from") {
 		return flags.fromOffset, nil
 	}
+	if flags.fromTime == nil && flags.options.Follower {
+		// A follower that is catching up has no status, but has an empty page past its end.
+		page, err := group.Read(ctx, math.MaxUint64, flags.options)
+		return page.GetFirstOffset(), err
+	}
 	if flags.fromTime == nil {
 		status, err := group.GetStatus(ctx, flags.options)
 		return status.GetFirstOffset(), err

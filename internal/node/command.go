@@ -20,6 +20,9 @@ func (n *Node) GetGroup(ctx context.Context, request *api.GetGroupRequest) (*api
 	if err == nil {
 		err = view.CheckState()
 	}
+	if err == nil && getNextOffset(view) < view.StateNextOffset {
+		err = api.Refusedf(api.Code_CODE_UNAVAILABLE, "this replica of group %q is catching up from offset %d to %d", view.Descriptor.Name, getNextOffset(view), view.StateNextOffset)
+	}
 	return n.makeGroupStatus(view, err)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 func TestNewStreamStartsAtPositionZero(t *testing.T) {
@@ -86,5 +87,37 @@ func TestCommandBeforeADeletionReportsNoSeal(t *testing.T) {
 		}})
 		view := <-views
 		require.False(t, view != nil && view.Sealed)
+	})
+}
+
+func TestFollowerThatCatchesUpReportsNoCursorPastItsEnd(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroup(), c.nodes[2]
+		follower.stop()
+		g.appendRecords([]byte("a"))
+		g.appendRecords([]byte("b"))
+		require.NoError(t, g.tryUpload(g.getLeader()))
+		status, err := g.getLeader().Execute(t.Context(), &api.CommandRequest{
+			GroupId: g.id, Command: &api.CommandRequest_SetCursor{SetCursor: &api.SetCursor{Name: "reader", Offset: 3}},
+		})
+		require.NoError(t, err)
+		g.truncateBefore(1)
+		c.network.SetDelay(20 * time.Millisecond)
+		follower.start()
+		follower.setDiskFault(faultfs.OperationWrite, "side/*", "EIO")
+		time.Sleep(10 * time.Second)
+
+		data, err := g.readRecord(follower, 1, api.Consistency_CONSISTENCY_FOLLOWER)
+		require.NoError(t, err)
+		require.Equal(t, "b", string(data))
+		_, err = g.getStatus(follower, api.Consistency_CONSISTENCY_FOLLOWER)
+		require.Equal(t, api.Code_CODE_UNAVAILABLE, api.GetCode(err))
+		require.Equal(t, g.id, follower.FindRoute(status.Group).GetGroupId())
+
+		follower.setFaults(faultfs.Faults{})
+		waitUntil(t, "the follower has a status", func() bool {
+			status, err := g.getStatus(follower, api.Consistency_CONSISTENCY_FOLLOWER)
+			return err == nil && status.NextOffset == 3
+		})
 	})
 }

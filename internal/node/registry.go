@@ -87,7 +87,12 @@ func (r *registry) resolveTarget(request groupRequest) (replica.Target, error) {
 
 // FindRoute returns a group's route as its local replica knows it, or nil.
 func (n *Node) FindRoute(name string) *api.Route {
-	status, err := n.GetGroup(n.ctx, &api.GetGroupRequest{Group: name, Consistency: api.Consistency_CONSISTENCY_FOLLOWER})
+	target, err := n.resolveTarget(&api.GetGroupRequest{Group: name})
+	if err != nil {
+		return nil
+	}
+	// GetGroup would refuse while the replica catches up.
+	status, err := n.makeGroupStatus(n.workers.getView(n.ctx, target, api.Consistency_CONSISTENCY_FOLLOWER))
 	if err != nil {
 		return nil
 	}

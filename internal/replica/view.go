@@ -26,6 +26,8 @@ type View struct {
 	FirstOffset uint64
 	// IsStateOutdated means that a heartbeat has truncated a follower's log, and the fields from Epoch on precede that truncation.
 	IsStateOutdated bool
+	// StateNextOffset is the end of the log that the fields from Epoch on belong to. It exceeds Applied.NextOffset while a replica catches up after a snapshot.
+	StateNextOffset uint64
 	// Size covers exactly the records from FirstOffset through Applied. UncommittedSize is the rest of the stored log.
 	Size, UncommittedSize logstore.Size
 	Epoch                 uint64
@@ -56,7 +58,7 @@ func (r *replica) makeView() *View {
 		IsStateOutdated: r.leader == nil && state.FirstOffset < r.log.GetFirstOffset(), Size: size, UncommittedSize: uncommittedSize,
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot, Restore: state.Restore,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil, OriginalGroupID: state.OriginalGroupId,
-		KeptLogs:       state.ListKeptLogs(),
+		KeptLogs: state.ListKeptLogs(), StateNextOffset: state.NextOffset,
 		SettingVersion: ComputeVersionBase(r.log.GroupID()) + getSettingVersion(state),
 		KeyCount:       state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.members.computeTimeBounds(r.set.Host), Recent: r.set.recent.findEntries(r),
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -25,7 +26,8 @@ func listVotersBehind(ctx context.Context, g *client.Group, earlier *api.GroupSt
 		if !slices.Contains(earlier.Replicas, address) {
 			continue
 		}
-		replica, err := g.GetStatus(ctx, client.ReadOptions{Follower: true, Address: address})
+		// GetStatus would wait until the replica has caught up.
+		replica, err := g.Read(ctx, math.MaxUint64, client.ReadOptions{Follower: true, Address: address})
 		if err != nil {
 			return nil, err
 		}
