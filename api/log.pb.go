@@ -4038,6 +4038,8 @@ type GroupStatus struct {
 	UncommittedSideFileCount uint64 `protobuf:"varint,21,opt,name=uncommitted_side_file_count,json=uncommittedSideFileCount,proto3" json:"uncommitted_side_file_count,omitempty"`
 	// Set if a Restore has filled the group, or is filling it.
 	Restore *RestoreStatus `protobuf:"bytes,22,opt,name=restore,proto3" json:"restore,omitempty"`
+	// A recovery may have lost a later retention or cursor, so retention truncates nothing until it is set again.
+	RetentionSuspended bool `protobuf:"varint,35,opt,name=retention_suspended,json=retentionSuspended,proto3" json:"retention_suspended,omitempty"`
 	// Rises with each change of a cursor or the retention, from a value that depends on group_id. Absent before cluster version 4.
 	SettingVersion *uint64 `protobuf:"varint,30,opt,name=setting_version,json=settingVersion,proto3,oneof" json:"setting_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -4226,6 +4228,13 @@ func (x *GroupStatus) GetRestore() *RestoreStatus {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *GroupStatus) GetRetentionSuspended() bool {
+	if x != nil {
+		return x.RetentionSuspended
+	}
+	return false
 }
 
 func (x *GroupStatus) GetSettingVersion() uint64 {
@@ -4566,7 +4575,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\vconsistency\x18\x03 \x01(\x0e2\x17.sidelog.v1.ConsistencyR\vconsistency\"4\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x9c\a\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xcd\a\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12!\n" +
@@ -4592,7 +4601,8 @@ const file_api_log_proto_rawDesc = "" +
 	"\x18uncommitted_inline_bytes\x18\x13 \x01(\x04R\x16uncommittedInlineBytes\x124\n" +
 	"\x16uncommitted_side_bytes\x18\x14 \x01(\x04R\x14uncommittedSideBytes\x12=\n" +
 	"\x1buncommitted_side_file_count\x18\x15 \x01(\x04R\x18uncommittedSideFileCount\x123\n" +
-	"\arestore\x18\x16 \x01(\v2\x19.sidelog.v1.RestoreStatusR\arestore\x12,\n" +
+	"\arestore\x18\x16 \x01(\v2\x19.sidelog.v1.RestoreStatusR\arestore\x12/\n" +
+	"\x13retention_suspended\x18# \x01(\bR\x12retentionSuspended\x12,\n" +
 	"\x0fsetting_version\x18\x1e \x01(\x04H\x00R\x0esettingVersion\x88\x01\x01B\x12\n" +
 	"\x10_setting_version*?\n" +
 	"\vConsistency\x12\x16\n" +

@@ -1452,6 +1452,7 @@ func (m *GroupStatus) CloneVT() *GroupStatus {
 	r.UncommittedSideBytes = m.UncommittedSideBytes
 	r.UncommittedSideFileCount = m.UncommittedSideFileCount
 	r.Restore = m.Restore.CloneVT()
+	r.RetentionSuspended = m.RetentionSuspended
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3577,6 +3578,9 @@ func (this *GroupStatus) EqualVT(that *GroupStatus) bool {
 		return false
 	}
 	if p, q := this.SettingVersion, that.SettingVersion; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.RetentionSuspended != that.RetentionSuspended {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7068,6 +7072,18 @@ func (m *GroupStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetentionSuspended {
+		i--
+		if m.RetentionSuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.SettingVersion != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SettingVersion))
 		i--
@@ -8763,6 +8779,9 @@ func (m *GroupStatus) SizeVT() (n int) {
 	}
 	if m.SettingVersion != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SettingVersion))
+	}
+	if m.RetentionSuspended {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17608,6 +17627,26 @@ func (m *GroupStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SettingVersion = &v
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetentionSuspended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26487,6 +26526,26 @@ func (m *GroupStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SettingVersion = &v
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetentionSuspended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

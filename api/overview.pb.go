@@ -47,8 +47,11 @@ type Overview struct {
 	// Replicas that have halted, or that have side files or entries to repair.
 	DamagedReplicaCount uint64       `protobuf:"varint,13,opt,name=damaged_replica_count,json=damagedReplicaCount,proto3" json:"damaged_replica_count,omitempty"`
 	Consumers           *ConsumerLag `protobuf:"bytes,14,opt,name=consumers,proto3" json:"consumers,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The groups with GroupStatus.retention_suspended, and the first few of their names.
+	RetentionSuspendedGroupCount uint64   `protobuf:"varint,20,opt,name=retention_suspended_group_count,json=retentionSuspendedGroupCount,proto3" json:"retention_suspended_group_count,omitempty"`
+	RetentionSuspendedGroups     []string `protobuf:"bytes,21,rep,name=retention_suspended_groups,json=retentionSuspendedGroups,proto3" json:"retention_suspended_groups,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -175,6 +178,20 @@ func (x *Overview) GetDamagedReplicaCount() uint64 {
 func (x *Overview) GetConsumers() *ConsumerLag {
 	if x != nil {
 		return x.Consumers
+	}
+	return nil
+}
+
+func (x *Overview) GetRetentionSuspendedGroupCount() uint64 {
+	if x != nil {
+		return x.RetentionSuspendedGroupCount
+	}
+	return 0
+}
+
+func (x *Overview) GetRetentionSuspendedGroups() []string {
+	if x != nil {
+		return x.RetentionSuspendedGroups
 	}
 	return nil
 }
@@ -1045,7 +1062,7 @@ var File_api_overview_proto protoreflect.FileDescriptor
 const file_api_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/overview.proto\x12\n" +
-	"sidelog.v1\"\xb7\x05\n" +
+	"sidelog.v1\"\xbc\x06\n" +
 	"\bOverview\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -1062,7 +1079,9 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x10lagging_replicas\x18\v \x03(\v2\x1b.sidelog.v1.ReplicaOverviewR\x0flaggingReplicas\x12F\n" +
 	"\x10damaged_replicas\x18\f \x03(\v2\x1b.sidelog.v1.ReplicaOverviewR\x0fdamagedReplicas\x122\n" +
 	"\x15damaged_replica_count\x18\r \x01(\x04R\x13damagedReplicaCount\x125\n" +
-	"\tconsumers\x18\x0e \x01(\v2\x17.sidelog.v1.ConsumerLagR\tconsumers\"\x88\x01\n" +
+	"\tconsumers\x18\x0e \x01(\v2\x17.sidelog.v1.ConsumerLagR\tconsumers\x12E\n" +
+	"\x1fretention_suspended_group_count\x18\x14 \x01(\x04R\x1cretentionSuspendedGroupCount\x12<\n" +
+	"\x1aretention_suspended_groups\x18\x15 \x03(\tR\x18retentionSuspendedGroups\"\x88\x01\n" +
 	"\aFinding\x12\x1a\n" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +

@@ -33,6 +33,7 @@ func (m *Overview) CloneVT() *Overview {
 	r.Traffic = m.Traffic.CloneVT()
 	r.DamagedReplicaCount = m.DamagedReplicaCount
 	r.Consumers = m.Consumers.CloneVT()
+	r.RetentionSuspendedGroupCount = m.RetentionSuspendedGroupCount
 	if rhs := m.Findings; rhs != nil {
 		tmpContainer := make([]*Finding, len(rhs))
 		for k, v := range rhs {
@@ -84,6 +85,11 @@ func (m *Overview) CloneVT() *Overview {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.DamagedReplicas = tmpContainer
+	}
+	if rhs := m.RetentionSuspendedGroups; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RetentionSuspendedGroups = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -496,6 +502,18 @@ func (this *Overview) EqualVT(that *Overview) bool {
 	}
 	if !this.Consumers.EqualVT(that.Consumers) {
 		return false
+	}
+	if this.RetentionSuspendedGroupCount != that.RetentionSuspendedGroupCount {
+		return false
+	}
+	if len(this.RetentionSuspendedGroups) != len(that.RetentionSuspendedGroups) {
+		return false
+	}
+	for i, vx := range this.RetentionSuspendedGroups {
+		vy := that.RetentionSuspendedGroups[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -955,6 +973,24 @@ func (m *Overview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RetentionSuspendedGroups) > 0 {
+		for iNdEx := len(m.RetentionSuspendedGroups) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RetentionSuspendedGroups[iNdEx])
+			copy(dAtA[i:], m.RetentionSuspendedGroups[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetentionSuspendedGroups[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
+	if m.RetentionSuspendedGroupCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionSuspendedGroupCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Consumers != nil {
 		size, err := m.Consumers.MarshalToSizedBufferVT(dAtA[:i])
@@ -1901,6 +1937,15 @@ func (m *Overview) SizeVT() (n int) {
 		l = m.Consumers.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RetentionSuspendedGroupCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionSuspendedGroupCount))
+	}
+	if len(m.RetentionSuspendedGroups) > 0 {
+		for _, s := range m.RetentionSuspendedGroups {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2692,6 +2737,57 @@ func (m *Overview) UnmarshalVT(dAtA []byte) error {
 			if err := m.Consumers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionSuspendedGroupCount", wireType)
+			}
+			m.RetentionSuspendedGroupCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionSuspendedGroupCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionSuspendedGroups", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetentionSuspendedGroups = append(m.RetentionSuspendedGroups, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5144,6 +5240,61 @@ func (m *Overview) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Consumers.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionSuspendedGroupCount", wireType)
+			}
+			m.RetentionSuspendedGroupCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionSuspendedGroupCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionSuspendedGroups", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RetentionSuspendedGroups = append(m.RetentionSuspendedGroups, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -137,7 +137,7 @@ func buildGroupRows(status *api.GroupStatus) [][]any {
 		{"learners", cmp.Or(strings.Join(status.GetLearners(), ","), "-")},
 		{"epoch", status.GetEpoch()},
 		{"sealed", status.GetSealed()},
-		{"retention", formatRetention(status.GetRetention())},
+		{"retention", formatGroupRetention(status)},
 		{"snapshot", formatSnapshot(status.GetSnapshot())},
 	}
 	if restore := status.GetRestore(); restore != nil && !restore.Finished {

@@ -123,7 +123,7 @@ func newGroupSetCommand(options *globalOptions) *cobra.Command {
 				}
 				return changeGroups(ctx, s, groups, func(group *client.Group) (any, string, error) {
 					status, err := applySettings(ctx, group, replicaCount, policy)
-					return status, fmt.Sprintf("group %s has %d replicas; retention: %s", group.Name(), len(status.GetReplicas()), formatRetention(status.GetRetention())), err
+					return status, fmt.Sprintf("group %s has %d replicas; retention: %s", group.Name(), len(status.GetReplicas()), formatGroupRetention(status)), err
 				})
 			})
 		},

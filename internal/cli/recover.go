@@ -125,7 +125,9 @@ func recoverGroups(ctx context.Context, s *session, template *api.RecoverGroupRe
 	case !template.AcceptDataLoss:
 		return errGroupPreview
 	}
-	return waitUntilWritable(ctx, s, results)
+	_, err = fmt.Fprintln(s.command.ErrOrStderr(), "the retention of a recovered group truncates nothing until 'sidelog group set' sets it again: "+
+		"first check it and the cursors, whose latest changes may be lost")
+	return cmp.Or(waitUntilWritable(ctx, s, results), err)
 }
 
 // findReplacement returns the group's new ID if request failed with err only because an attempt whose response was lost succeeded, or else 0.

@@ -50,6 +50,13 @@ func (f *retentionFlags) buildPolicy() (*api.Retention, error) {
 	}, nil
 }
 
+func formatGroupRetention(status *api.GroupStatus) string {
+	if status.GetRetentionSuspended() {
+		return formatRetention(status.Retention) + " (suspended by a recovery: truncates nothing until 'group set' sets it again)"
+	}
+	return formatRetention(status.GetRetention())
+}
+
 func formatRetention(policy *api.Retention) string {
 	if policy.GetUseClusterDefault() {
 		return "cluster default"

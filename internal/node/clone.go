@@ -148,6 +148,7 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 	// A recovery can start one report before this node learns that the version is active.
 	if c.cluster.GetRequiredVersion() >= pb.ClusterVersion4 {
 		checkpoint.State.AddKeptLog(c.describeKeptLog(result.Report))
+		checkpoint.State.RetentionSuspensionIndex = c.log.GetLast().Index
 	}
 	// The loss of the first records looks like a truncation, so the group disowns its origin, whose backup may hold them (I13).
 	if lost := result.Report.LostOffsets; len(lost) > 0 && lost[0].FirstOffset < result.Report.FirstOffset {

@@ -151,7 +151,7 @@ func (n *Node) makeGroupStatus(view *replica.View, err error) (*api.GroupStatus,
 		UncommittedSideBytes: view.UncommittedSize.SideBytes, UncommittedSideFileCount: view.UncommittedSize.SideFileCount,
 		Epoch: view.Epoch, Sealed: view.Sealed, Cursors: view.Cursors, Snapshot: view.GetUsableSnapshot(), Restore: view.Restore, Retention: pb.CopyRetention(view.Retention),
 	}
-	status.Retention.UseClusterDefault = view.UsesDefaultRetention
+	status.Retention.UseClusterDefault, status.RetentionSuspended = view.UsesDefaultRetention, view.IsRetentionSuspended
 	if n.GetClusterVersion() >= pb.ClusterVersion4 {
 		status.SettingVersion = &view.SettingVersion
 	}

@@ -32,20 +32,25 @@ func (g testGroup) replaceMember(formerID uint64, successor *testNode) {
 	for _, n := range g.nodes {
 		require.NoError(g.t, n.SetAddresses(map[uint64]string{successor.StoreID(): successor.options.Address}))
 	}
-	for _, change := range []*pb.MembershipChange{
-		{Kind: pb.MembershipChange_KIND_ADD_LEARNER, StoreId: successor.StoreID()},
-		{Kind: pb.MembershipChange_KIND_PROMOTE, StoreId: successor.StoreID()},
-		{Kind: pb.MembershipChange_KIND_REMOVE, StoreId: formerID},
-	} {
-		waitUntil(g.t, change.Kind.String()+" is committed", func() bool {
-			leader := g.getLeader()
-			summary, err := leader.GetReplica(g.t.Context(), g.id)
-			require.NoError(g.t, err)
-			change.DescriptorIndex = summary.Group.Index
-			_, err = leader.ChangeMembership(g.t.Context(), g.id, change)
-			return err == nil
-		})
-	}
+	g.addVoter(successor)
+	g.commitMembershipChange(pb.MembershipChange_KIND_REMOVE, formerID)
+}
+
+func (g testGroup) addVoter(n *testNode) {
+	g.t.Helper()
+	g.commitMembershipChange(pb.MembershipChange_KIND_ADD_LEARNER, n.StoreID())
+	g.commitMembershipChange(pb.MembershipChange_KIND_PROMOTE, n.StoreID())
+}
+
+func (g testGroup) commitMembershipChange(kind pb.MembershipChange_Kind, storeID uint64) {
+	g.t.Helper()
+	waitUntil(g.t, kind.String()+" is committed", func() bool {
+		leader := g.getLeader()
+		summary, err := leader.GetReplica(g.t.Context(), g.id)
+		require.NoError(g.t, err)
+		_, err = leader.ChangeMembership(g.t.Context(), g.id, &pb.MembershipChange{Kind: kind, StoreId: storeID, DescriptorIndex: summary.Group.Index})
+		return err == nil
+	})
 }
 
 func (n *testNode) waitUntilLost() {

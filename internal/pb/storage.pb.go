@@ -1573,6 +1573,9 @@ type GroupState struct {
 	MinDeletionVersion uint64 `protobuf:"varint,43,opt,name=min_deletion_version,json=minDeletionVersion,proto3" json:"min_deletion_version,omitempty"`
 	// As in sidelog.v1.ListKeysResponse. It needs cluster version 4.
 	KeptLogs []*api.KeptLog `protobuf:"bytes,60,rep,name=kept_logs,json=keptLogs,proto3" json:"kept_logs,omitempty"`
+	// The last index that a recovery has copied, until a later entry sets the retention; otherwise 0. It needs cluster version 4.
+	// Meanwhile the retention truncates nothing, because a lost command may have replaced it, or set a cursor (I13).
+	RetentionSuspensionIndex uint64 `protobuf:"varint,70,opt,name=retention_suspension_index,json=retentionSuspensionIndex,proto3" json:"retention_suspension_index,omitempty"`
 	// The only KeptLog of a state without kept_logs. They are read, and no longer written.
 	ReplacedGroupId     uint64 `protobuf:"varint,44,opt,name=replaced_group_id,json=replacedGroupId,proto3" json:"replaced_group_id,omitempty"`
 	KeptBeforeOffset    uint64 `protobuf:"varint,45,opt,name=kept_before_offset,json=keptBeforeOffset,proto3" json:"kept_before_offset,omitempty"`
@@ -1771,6 +1774,13 @@ func (x *GroupState) GetKeptLogs() []*api.KeptLog {
 		return x.KeptLogs
 	}
 	return nil
+}
+
+func (x *GroupState) GetRetentionSuspensionIndex() uint64 {
+	if x != nil {
+		return x.RetentionSuspensionIndex
+	}
+	return 0
 }
 
 func (x *GroupState) GetReplacedGroupId() uint64 {
@@ -2957,7 +2967,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12 \n" +
 	"\ftime_unix_ms\x18\x05 \x01(\x03R\n" +
 	"timeUnixMs\x128\n" +
-	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xa4\t\n" +
+	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xe2\t\n" +
 	"\n" +
 	"GroupState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
@@ -2986,7 +2996,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x19forgotten_setting_version\x18) \x01(\x04R\x17forgottenSettingVersion\x12&\n" +
 	"\ffence_offset\x18* \x01(\x04H\x00R\vfenceOffset\x88\x01\x01\x120\n" +
 	"\x14min_deletion_version\x18+ \x01(\x04R\x12minDeletionVersion\x120\n" +
-	"\tkept_logs\x18< \x03(\v2\x13.sidelog.v1.KeptLogR\bkeptLogs\x12*\n" +
+	"\tkept_logs\x18< \x03(\v2\x13.sidelog.v1.KeptLogR\bkeptLogs\x12<\n" +
+	"\x1aretention_suspension_index\x18F \x01(\x04R\x18retentionSuspensionIndex\x12*\n" +
 	"\x11replaced_group_id\x18, \x01(\x04R\x0freplacedGroupId\x12,\n" +
 	"\x12kept_before_offset\x18- \x01(\x04R\x10keptBeforeOffset\x12\x1b\n" +
 	"\tkept_term\x18. \x01(\x04R\bkeptTerm\x122\n" +

@@ -567,6 +567,7 @@ func (m *GroupState) CloneVT() *GroupState {
 	r.OriginalGroupId = m.OriginalGroupId
 	r.ForgottenSettingVersion = m.ForgottenSettingVersion
 	r.MinDeletionVersion = m.MinDeletionVersion
+	r.RetentionSuspensionIndex = m.RetentionSuspensionIndex
 	r.ReplacedGroupId = m.ReplacedGroupId
 	r.KeptBeforeOffset = m.KeptBeforeOffset
 	r.KeptTerm = m.KeptTerm
@@ -1969,6 +1970,9 @@ func (this *GroupState) EqualVT(that *GroupState) bool {
 				return false
 			}
 		}
+	}
+	if this.RetentionSuspensionIndex != that.RetentionSuspensionIndex {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3815,6 +3819,13 @@ func (m *GroupState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetentionSuspensionIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionSuspensionIndex))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.KeptLogs) > 0 {
 		for iNdEx := len(m.KeptLogs) - 1; iNdEx >= 0; iNdEx-- {
@@ -5753,6 +5764,9 @@ func (m *GroupState) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RetentionSuspensionIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionSuspensionIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9809,6 +9823,25 @@ func (m *GroupState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionSuspensionIndex", wireType)
+			}
+			m.RetentionSuspensionIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionSuspensionIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15834,6 +15867,25 @@ func (m *GroupState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionSuspensionIndex", wireType)
+			}
+			m.RetentionSuspensionIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionSuspensionIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

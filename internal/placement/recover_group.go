@@ -303,16 +303,14 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 // describeReplacedLog takes the fenced stores' addresses and replicas.
 func describeReplacedLog(former *pb.Descriptor, addresses map[uint64]string, replicas map[uint64]*pb.ReplicaSummary, kept *api.RecoverGroupResponse) *metapb.ReplacedLog {
 	log := &metapb.ReplacedLog{
-		GroupId: former.GroupId, Config: former, IntactOffset: kept.NextOffset, CommittedOffset: kept.CommittedOffset,
+		GroupId: former.GroupId, Config: former, FirstOffset: kept.FirstOffset, IntactOffset: kept.NextOffset, CommittedOffset: kept.CommittedOffset,
 		MergedStoreIds: slices.Sorted(maps.Keys(addresses)),
 	}
 	if len(kept.LostOffsets) > 0 {
 		log.IntactOffset = kept.LostOffsets[0].FirstOffset
 	}
 	for _, replica := range replicas {
-		if control.HasLaterEntries(replica, log) {
-			log.LastTerm, log.LastIndex = replica.LastTerm, replica.LastIndex
-		}
+		log.LastTerm = max(log.LastTerm, replica.LastTerm)
 	}
 	return log
 }

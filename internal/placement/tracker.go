@@ -28,7 +28,6 @@ const (
 type replicaState struct {
 	replicaID, configIndex         uint64
 	leaderTerm                     uint64 // 0 on a follower
-	firstOffset                    uint64 // 0 except on the leader of a recovered group
 	isDeleted, isDamaged, isHalted bool
 }
 
@@ -112,9 +111,6 @@ func (r *trackedReplica) buildReport(replica *pb.ReplicaSummary, isLeader, force
 	var load, sizeBytes uint64
 	if isLeader {
 		state.leaderTerm, load, sizeBytes = replica.Term, uint64(r.load), replica.InlineBytes+replica.SideBytes
-		if len(replica.Group.GetAncestorGroupIds()) > 0 {
-			state.firstOffset = replica.FirstOffset
-		}
 	}
 	isUnchanged := state == r.state && slices.EqualFunc(replica.Problems, r.problems, (*pb.MemberProblem).EqualVT)
 	isUnchanged = isUnchanged && !r.recordRate.isReportDue() && !differs(load, r.reportedLoad, max(minLoadChange, r.reportedLoad/4))

@@ -14,6 +14,7 @@ type Detail struct {
 	Base, Applied          logstore.Position
 	FirstOffset, SizeBytes uint64
 	Cursors                []*api.Cursor
+	IsRetentionSuspended   bool
 	// ReportsCursors is set on one replica of a group: its leader, or else its first live member.
 	ReportsCursors bool
 	// NowUnixMs is a time that a majority of the voters has reached. It is 0 without ReportsCursors or such a majority.
@@ -55,7 +56,7 @@ func (s *Set) GetDetail(groupID uint64) (Detail, *api.Error) {
 func (r *replica) buildDetail() Detail {
 	size, _ := r.splitSize()
 	detail := Detail{
-		Descriptor: r.getDescriptor(), IsLeader: r.leader != nil, Base: r.log.GetBase(), Applied: r.applied,
+		Descriptor: r.getDescriptor(), IsLeader: r.leader != nil, Base: r.log.GetBase(), Applied: r.applied, IsRetentionSuspended: r.isRetentionSuspended(),
 		FirstOffset: max(r.state.FirstOffset, r.log.GetFirstOffset()), SizeBytes: size.TotalBytes(), Cursors: r.state.Cursors,
 	}
 	detail.Term, _, _ = r.log.GetHardState()

@@ -27,7 +27,7 @@ func (s *sequencer) mayUseReserve(command *pb.Command) bool {
 	case *pb.Command_DeleteCursor:
 		return findCursor(s.tail, kind.DeleteCursor) >= 0
 	case *pb.Command_SetRetention:
-		return !kind.SetRetention.EqualVT(s.tail.Retention) && (s.tail.Retention != nil || !kind.SetRetention.GetUseClusterDefault())
+		return !isRetentionInEffect(s.tail, kind.SetRetention)
 	case *pb.Command_Truncate:
 		return s.tail.FirstOffset < s.tail.NextOffset // A skip drops no record.
 	default:

@@ -98,8 +98,7 @@ func planSettingKind(s *sequencer, request *api.CommandRequest, cursor string) (
 		return &pb.Command{Kind: &pb.Command_SetCursor{SetCursor: s.tail.Cursors[position]}}, true, nil
 	case request.GetDeleteCursor() == nil:
 		retention := pb.CopyRetention(request.GetSetRetention())
-		isInEffect = retention.EqualVT(s.tail.Retention) || (retention.UseClusterDefault && s.tail.Retention == nil)
-		return &pb.Command{Kind: &pb.Command_SetRetention{SetRetention: retention}}, isInEffect, nil
+		return &pb.Command{Kind: &pb.Command_SetRetention{SetRetention: retention}}, isRetentionInEffect(s.tail, retention), nil
 	case api.ValidateName("cursor", cursor) != nil:
 		return nil, true, nil // No cursor has that name.
 	default:

@@ -124,6 +124,9 @@ func applyCommand(state *pb.GroupState, command *pb.Command, index uint64) {
 		if kind.SetRetention.UseClusterDefault {
 			state.Retention = nil
 		}
+		if index > state.RetentionSuspensionIndex {
+			state.RetentionSuspensionIndex = 0
+		}
 	case *pb.Command_KeepProducerCount:
 		trimProducers(state, kind.KeepProducerCount)
 	case *pb.Command_MinDeletionVersion:

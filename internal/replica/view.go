@@ -38,6 +38,7 @@ type View struct {
 	// Retention is the one in effect, or nil to keep everything.
 	Retention            *api.Retention
 	UsesDefaultRetention bool
+	IsRetentionSuspended bool
 	SettingVersion       uint64
 	KeyCount             uint64
 	// These are as in api.ListKeysResponse.
@@ -58,7 +59,7 @@ func (r *replica) makeView() *View {
 		IsStateOutdated: r.leader == nil && state.FirstOffset < r.log.GetFirstOffset(), Size: size, UncommittedSize: uncommittedSize,
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot, Restore: state.Restore,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil, OriginalGroupID: state.OriginalGroupId,
-		KeptLogs: state.ListKeptLogs(), StateNextOffset: state.NextOffset,
+		KeptLogs: state.ListKeptLogs(), StateNextOffset: state.NextOffset, IsRetentionSuspended: r.isRetentionSuspended(),
 		SettingVersion: ComputeVersionBase(r.log.GroupID()) + getSettingVersion(state),
 		KeyCount:       state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.members.computeTimeBounds(r.set.Host), Recent: r.set.recent.findEntries(r),
 	}
@@ -151,7 +152,7 @@ func (s *Set) AddRetentionPage(listing *Listing[*View]) (isComplete bool) {
 		return true
 	}
 	return listing.addPage(s, func(r *replica) (*View, bool) {
-		if r.leader == nil || r.state.FirstOffset == r.state.NextOffset || !r.getRetention(r.state).IsTruncating() {
+		if r.leader == nil || r.state.FirstOffset == r.state.NextOffset || !r.getRetention(r.state).IsTruncating() || r.isRetentionSuspended() {
 			return nil, false
 		}
 		return r.makeView(), true

@@ -134,7 +134,7 @@ func encodeGroupStatus(status *api.GroupStatus) object {
 		"side_bytes": status.SideBytes, "side_file_count": status.SideFileCount,
 		"uncommitted_log_size_bytes": status.UncommittedLogSizeBytes, "uncommitted_inline_bytes": status.UncommittedInlineBytes,
 		"uncommitted_side_bytes": status.UncommittedSideBytes, "uncommitted_side_file_count": status.UncommittedSideFileCount,
-		"setting_version": status.SettingVersion, "cursors": cursors, "snapshot": encodeSnapshot(status.Snapshot),
+		"setting_version": status.SettingVersion, "cursors": cursors, "snapshot": encodeSnapshot(status.Snapshot), "retention_suspended": status.RetentionSuspended,
 		"retention": object{
 			"use_cluster_default": retention.GetUseClusterDefault(), "truncate_consumed": retention.GetTruncateConsumed(),
 			"max_bytes": retention.GetMaxBytes(), "drop_oldest": retention.GetDropOldest(), "max_age_ms": retention.GetMaxAgeMs(),

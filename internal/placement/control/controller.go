@@ -71,9 +71,7 @@ type group struct {
 	predecessorIDs []uint64
 	// replacedLogs and isRetired are as in metapb.Group.
 	replacedLogs []*metapb.ReplacedLog
-	// firstOffset is the highest reported one. Only the leader of a recovered group reports every change.
-	firstOffset uint64
-	isRetired   bool
+	isRetired    bool
 	// minDeletionVersion and hasDeletionAttempt are as in metapb.Group.
 	minDeletionVersion uint64
 	hasDeletionAttempt bool

@@ -5,7 +5,6 @@ package control
 // under a displaced name, with retired replicas, until an operator recovers or deletes it (I13).
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -92,7 +91,7 @@ func (c *Controller) completeRetirement(s *store, groupID uint64, replica *pb.Re
 	}
 	switch log := c.findReplacedLog(groupID); {
 	case log == nil || slices.Contains(log.MergedStoreIds, s.record.Id):
-	case hasOtherRecords(replica, log) || c.mayHaveWronglyTruncatedRecords(replica, log):
+	case hasOtherRecords(replica, log):
 		c.listReplacedGroup(replica.Group)
 	case slices.Contains(s.unscannedGroupIDs, groupID):
 		// An entry of MergedStoreIds also covers the lost stores in that directory.
@@ -112,19 +111,10 @@ func (c *Controller) completeRetirement(s *store, groupID uint64, replica *pb.Re
 
 // hasOtherRecords reports whether replica, which may be nil, may have a record that the copy of log lacks.
 func hasOtherRecords(replica *pb.ReplicaSummary, log *metapb.ReplacedLog) bool {
-	// A later leader may have overwritten the records that were kept without being known as committed.
-	return replica.GetLastNextOffset() > log.IntactOffset || (replica.GetLastTerm() > log.LastTerm && replica.GetLastNextOffset() > log.CommittedOffset)
-}
-
-// HasLaterEntries reports whether the last entry of replica, which may be nil, is later than that of log.
-func HasLaterEntries(replica *pb.ReplicaSummary, log *metapb.ReplacedLog) bool {
-	return cmp.Or(cmp.Compare(replica.GetLastTerm(), log.LastTerm), cmp.Compare(replica.GetLastIndex(), log.LastIndex)) > 0
-}
-
-// mayHaveWronglyTruncatedRecords reports whether replica, which may be nil, has records that the successor of log
-// has truncated, and later entries than log. Those entries may have replaced the retention that the successor applies.
-func (t *groupTable) mayHaveWronglyTruncatedRecords(replica *pb.ReplicaSummary, log *metapb.ReplacedLog) bool {
-	return HasLaterEntries(replica, log) && replica.FirstOffset < min(replica.LastNextOffset, t.successors[log.GroupId].firstOffset)
+	nextOffset := replica.GetLastNextOffset()
+	// A later leader may have overwritten the records and truncations that were kept without being known as committed.
+	mayDiffer := nextOffset > log.CommittedOffset || replica.GetFirstOffset() < min(nextOffset, log.FirstOffset)
+	return nextOffset > log.IntactOffset || (replica.GetLastTerm() > log.LastTerm && mayDiffer)
 }
 
 // listGroupsOfUnreadStore lists the replaced groups of the lost store formerID, whose files s keeps, unless their recovery

@@ -131,7 +131,6 @@ func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group
 	g.holders |= g.getMemberBit(s.record.Id)
 	g.observeFounder(s.record.Id)
 	g.observeHolder(s.record.Id)
-	g.firstOffset = max(g.firstOffset, replica.FirstOffset)
 	if replica.LeaderStoreId == s.record.Id {
 		g.sizeBytes = replica.InlineBytes + replica.SideBytes
 	}

@@ -324,8 +324,8 @@ type ReplacedLog struct {
 	MergedStoreIds []uint64 `protobuf:"fixed64,5,rep,packed,name=merged_store_ids,json=mergedStoreIds,proto3" json:"merged_store_ids,omitempty"`
 	// The group's last known configuration.
 	Config *pb.Descriptor `protobuf:"bytes,6,opt,name=config,proto3" json:"config,omitempty"`
-	// The highest index of last_term in the replicas that the recovery has read. 0 if unknown.
-	LastIndex     uint64 `protobuf:"varint,7,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The first offset that the recovery has kept.
+	FirstOffset   uint64 `protobuf:"varint,8,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,9 +402,9 @@ func (x *ReplacedLog) GetConfig() *pb.Descriptor {
 	return nil
 }
 
-func (x *ReplacedLog) GetLastIndex() uint64 {
+func (x *ReplacedLog) GetFirstOffset() uint64 {
 	if x != nil {
-		return x.LastIndex
+		return x.FirstOffset
 	}
 	return 0
 }
@@ -2982,16 +2982,15 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"is_retired\x18\a \x01(\bR\tisRetired\x120\n" +
 	"\x14min_deletion_version\x18\x14 \x01(\x04R\x12minDeletionVersion\x120\n" +
 	"\x14has_deletion_attempt\x18\x15 \x01(\bR\x12hasDeletionAttempt\x12%\n" +
-	"\x0ekeeps_settings\x18\x16 \x01(\bR\rkeepsSettings\"\x94\x02\n" +
+	"\x0ekeeps_settings\x18\x16 \x01(\bR\rkeepsSettings\"\x9e\x02\n" +
 	"\vReplacedLog\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12#\n" +
 	"\rintact_offset\x18\x03 \x01(\x04R\fintactOffset\x12)\n" +
 	"\x10committed_offset\x18\x04 \x01(\x04R\x0fcommittedOffset\x12(\n" +
 	"\x10merged_store_ids\x18\x05 \x03(\x06R\x0emergedStoreIds\x124\n" +
-	"\x06config\x18\x06 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12\x1d\n" +
-	"\n" +
-	"last_index\x18\a \x01(\x04R\tlastIndex\"\xad\x04\n" +
+	"\x06config\x18\x06 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12!\n" +
+	"\ffirst_offset\x18\b \x01(\x04R\vfirstOffsetJ\x04\b\a\x10\b\"\xad\x04\n" +
 	"\bMutation\x12/\n" +
 	"\x06stores\x18\x01 \x03(\v2\x17.sidelog.internal.StoreR\x06stores\x12*\n" +
 	"\x11deleted_group_ids\x18\x02 \x03(\x04R\x0fdeletedGroupIds\x12/\n" +

@@ -95,7 +95,7 @@ func (m *ReplacedLog) CloneVT() *ReplacedLog {
 	r.IntactOffset = m.IntactOffset
 	r.CommittedOffset = m.CommittedOffset
 	r.Config = m.Config.CloneVT()
-	r.LastIndex = m.LastIndex
+	r.FirstOffset = m.FirstOffset
 	if rhs := m.MergedStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1264,7 +1264,7 @@ func (this *ReplacedLog) EqualVT(that *ReplacedLog) bool {
 	if !this.Config.EqualVT(that.Config) {
 		return false
 	}
-	if this.LastIndex != that.LastIndex {
+	if this.FirstOffset != that.FirstOffset {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2967,10 +2967,10 @@ func (m *ReplacedLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LastIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
+	if m.FirstOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstOffset))
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0x40
 	}
 	if m.Config != nil {
 		size, err := m.Config.MarshalToSizedBufferVT(dAtA[:i])
@@ -5847,8 +5847,8 @@ func (m *ReplacedLog) SizeVT() (n int) {
 		l = m.Config.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.LastIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
+	if m.FirstOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7656,11 +7656,11 @@ func (m *ReplacedLog) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
+		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstOffset", wireType)
 			}
-			m.LastIndex = 0
+			m.FirstOffset = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7670,7 +7670,7 @@ func (m *ReplacedLog) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LastIndex |= uint64(b&0x7F) << shift
+				m.FirstOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14982,11 +14982,11 @@ func (m *ReplacedLog) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
+		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstOffset", wireType)
 			}
-			m.LastIndex = 0
+			m.FirstOffset = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14996,7 +14996,7 @@ func (m *ReplacedLog) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LastIndex |= uint64(b&0x7F) << shift
+				m.FirstOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -175,6 +175,11 @@ func (j judge) checkGroups() {
 	addGroups(Warning, "zone-violation", status.ZoneViolationGroupCount, "with too many voters in one zone",
 		"Restart the other zones' nodes, or add some. Replicas move back automatically.", (*api.GroupHealth).GetZoneViolation)
 	addGroups(Unknown, "groups-unknown", status.UnknownGroupCount, "not known yet", "Check again in a few seconds.", (*api.GroupHealth).GetUnknown)
+	if count := j.overview.RetentionSuspendedGroupCount; count > 0 {
+		j.add(Warning, "retention-suspended", fmt.Sprintf("A recovery has suspended the retention of %s.", formatQuantity(count, "group")),
+			"Check the cursors and the retention of each, then set the retention again with `sidelog group set`.",
+			slices.Clone(j.overview.RetentionSuspendedGroups[:min(len(j.overview.RetentionSuspendedGroups), maxNamedCount)])...)
+	}
 
 	damagedNodes := j.listNodes(func(node *api.NodeStatus) bool {
 		return node.HaltedReplicaCount+node.DamagedFileCount+node.DamagedEntryCount > 0

@@ -86,6 +86,7 @@ func Merge(parts []*api.Overview) *api.Overview {
 			merged.DamagedReplicas = insertTop(merged.DamagedReplicas, replica, compareReplicas)
 		}
 		merged.DamagedReplicaCount += part.GetDamagedReplicaCount()
+		addSuspendedGroups(merged, part.GetRetentionSuspendedGroupCount(), part.GetRetentionSuspendedGroups()...)
 		for _, catchUp := range part.GetCatchUps() {
 			total := catchUps[catchUp.Address]
 			if total == nil {
@@ -103,6 +104,13 @@ func Merge(parts []*api.Overview) *api.Overview {
 	})
 	finishTraffic(merged.Traffic)
 	return merged
+}
+
+func addSuspendedGroups(total *api.Overview, groupCount uint64, names ...string) {
+	total.RetentionSuspendedGroupCount += groupCount
+	for _, name := range names {
+		total.RetentionSuspendedGroups = insertTop(total.RetentionSuspendedGroups, name, cmp.Compare)
+	}
 }
 
 func addConsumers(total, part *api.ConsumerLag) {
@@ -129,8 +137,10 @@ func Redact(status *api.ClusterStatus, mayRead func(group string) bool) {
 	o.LargestGroups, o.HottestGroups = keepReadable(o.LargestGroups, mayRead), keepReadable(o.HottestGroups, mayRead)
 	o.LaggingReplicas, o.DamagedReplicas = keepReadable(o.LaggingReplicas, mayRead), keepReadable(o.DamagedReplicas, mayRead)
 	o.Consumers.Cursors = keepReadable(o.Consumers.Cursors, mayRead)
+	isHidden := func(group string) bool { return !mayRead(group) }
+	o.RetentionSuspendedGroups = slices.DeleteFunc(o.RetentionSuspendedGroups, isHidden)
 	for _, finding := range o.Findings {
-		finding.Groups = slices.DeleteFunc(finding.Groups, func(group string) bool { return !mayRead(group) })
+		finding.Groups = slices.DeleteFunc(finding.Groups, isHidden)
 	}
 }
 

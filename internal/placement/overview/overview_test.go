@@ -311,7 +311,7 @@ func TestRedactionLeavesNoUnreadableName(t *testing.T) {
 		source.appendRecords(i, 10)
 		detail := &source.details[i]
 		detail.Cursors, detail.ReportsCursors, detail.FirstOffset, detail.DamagedCount = []*api.Cursor{{Name: "c"}}, true, 1, 1
-		detail.Lags = []replica.MemberLag{{StoreID: 2}}
+		detail.Lags, detail.IsRetentionSuspended = []replica.MemberLag{{StoreID: 2}}, true
 	}
 	status := &api.ClusterStatus{
 		Overview: runSurvey(t, surveyor, 3600), Nodes: []*api.NodeStatus{{DamagedFileCount: 1}},

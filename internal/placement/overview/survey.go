@@ -176,6 +176,9 @@ func (s *Surveyor) Survey(ctx context.Context, now time.Time) (*api.Overview, er
 		if detail.Descriptor.GroupId == replica.MetaGroupID {
 			return
 		}
+		if detail.IsLeader && detail.IsRetentionSuspended {
+			addSuspendedGroups(part, 1, detail.Descriptor.Name)
+		}
 		if detail.ReportsCursors {
 			consumed[detail.Descriptor.GroupId] = *detail
 		}

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+)
+
+func (g testGroup) addOtherVoters(voter *testNode) {
+	for _, n := range g.nodes {
+		if n != voter {
+			g.addVoter(n)
+		}
+	}
+}
+
+func TestCloneTruncatesNothingUntilItsRetentionIsSetAgain(t *testing.T) {
+	maxAge := &api.Retention{MaxAgeMs: 60_000}
+	for name, retention := range map[string]*api.Retention{"own": maxAge, "default": {UseClusterDefault: true}} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				g := c.createGroup()
+				g.appendRecords([]byte("record"))
+				survivor := g.getLeader()
+				c.isolateNode(survivor)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				// The clone applies this uncommitted command, which must not end the suspension.
+				_, err := survivor.Execute(ctx, &api.CommandRequest{GroupId: g.id, Command: &api.CommandRequest_SetRetention{SetRetention: retention}})
+				require.Error(t, err)
+
+				clone, _, err := g.cloneReplica(survivor)
+				require.NoError(t, err)
+				survivor.restart()
+				c.network.Heal()
+				clone.addOtherVoters(survivor)
+				defer c.serveDefaultRetention(maxAge)()
+				time.Sleep(2 * time.Minute)
+				clone.requireStableFirstOffset(0)
+				_, status := clone.findLeader()
+				require.Equal(t, []any{true, maxAge.MaxAgeMs}, []any{status.RetentionSuspended, status.Retention.MaxAgeMs})
+
+				clone.setRetention(retention)
+				clone.requireStableFirstOffset(1)
+				_, status = clone.findLeader()
+				require.False(t, status.RetentionSuspended)
+			})
+		})
+	}
+}
+
+func TestSuspendedRetentionCanBeSetAgainOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, retention := c.createGroup(), &api.Retention{TruncateConsumed: true}
+		g.setRetention(retention)
+		g.appendRecords([]byte("record"))
+		survivor := g.getLeader()
+		clone, _, err := g.cloneReplica(survivor)
+		require.NoError(t, err)
+		clone.addOtherVoters(survivor)
+		for _, n := range c.nodes {
+			n.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+			defer n.setFaults(faultfs.Faults{})
+		}
+		requireCode(t, api.Code_CODE_DISK_FULL, clone.repeatFence(20_000))
+		require.NoError(t, clone.executeAtLeader(&api.CommandRequest{Command: &api.CommandRequest_SetRetention{SetRetention: retention}}))
+	}, withTinyReserve)
+}
