@@ -8,8 +8,11 @@
 **Cause.** Restored keys are in the steps after the last record. `--before-offset` drops those entries and keeps their key records, which then cannot be rebuilt.
 `observeGap` assumed that the entries hold the keys of every retained record, and ignored the gap.
 
-**Fix.** In a restored or recovered group, every gap that no intact replica covers counts in `missing_key_count`. That is an upper bound, which includes the keys that an earlier recovery dropped with their records.
+**First fix.** In a restored or recovered group, every gap that no intact replica covers counts in `missing_key_count`. That is an upper bound, which includes the keys that an earlier recovery dropped with their records.
 
-**Limit.** The keys are reported, not saved: no intact file holds them, so a rerun still appends those files. Appending the kept keys as entries in the first recovery would give them a second copy. That was not tried.
+**Second fix.** That only reported the loss. `--before-offset` now keeps the applied restore steps and the added import IDs that follow the cut, with the keys of the kept records.
+An added ID that the checkpoint lacked was lost by the first recovery already. Each such command keeps its index, by which its key records name it, so one empty entry replaces each dropped entry before it.
+Applying the keys again at new indexes was rejected: it doubles `KeyCount`, by which an unfinished restore resumes.
 
-**Test.** `logmerge.TestMergeReportsAbsentKeysOfRetainedRecordsThatNoEntryHolds`.
+**Tests.** `logmerge.TestMergeReportsAbsentKeysOfRetainedRecordsThatNoEntryHolds`, `TestRestoredKeysAreRebuiltAfterARecoveryWithBeforeOffset` and `TestBeforeOffsetKeepsAnUnappliedImportIDOfAKeptRecord`.
+On real processes the rerun of the import appended 299 duplicates before the second fix, and none after it.

@@ -46,5 +46,27 @@ func buildBatchPrefix(batch *pb.Batch, recordCount uint32) (*pb.Batch, error) {
 	return prefix, nil
 }
 
+// appendLaterKeys takes an entry after before_offset, and keeps it if it is a command with the keys of earlier records.
+// Empty entries precede it, so that it keeps the index by which a later recovery matches it with its key records.
+func (m *merger) appendLaterKeys(entry *logstore.Entry, isVerified bool) error {
+	// The rerun of an unfinished restore sends the steps that the state lacks.
+	isAppliedStep := entry.Body.Command.GetRestore() != nil && entry.Index <= m.State.Index
+	if !isVerified || (!isAppliedStep && entry.Body.Command.GetAddImportId() == nil) || entry.Body.CheckApplicable() != nil {
+		return nil //nolint:nilerr // The entry is dropped.
+	}
+	body := entry.Body.CloneVT()
+	if step := body.Command.GetRestore(); step != nil {
+		m.fitRestoreStep(step)
+	} else if added := body.Command.GetAddImportId(); len(m.clipKeys(added.Keys)) < len(added.Keys) {
+		return nil
+	}
+	for m.last.Index+1 < entry.Index {
+		if err := m.appendBody(logstore.Position{Index: m.last.Index + 1, Term: m.last.Term, NextOffset: m.last.NextOffset}, &pb.Entry{}); err != nil {
+			return err
+		}
+	}
+	return m.appendBody(logstore.Position{Index: entry.Index, Term: entry.Term, NextOffset: m.last.NextOffset}, body)
+}
+
 // getWholeBatchesEnd returns the offset after the last batch that the merged log has whole.
 func (m *merger) getWholeBatchesEnd() uint64 { return m.last.NextOffset - m.partialRecordCount }

@@ -38,7 +38,7 @@ func (m *merger) newKeyLossCounter() *keyLossCounter {
 		log: m.log, timeUnixMs: max(state.GetTimeUnixMs(), m.timeUnixMs),
 		hasUncountedPins: wasCopied, mayLackKeyEntries: wasCopied,
 		evictableSequence: max(state.GetKeyCount()+m.unappliedKeyCount, replica.MaxKeyCount) - replica.MaxKeyCount,
-		isLogComplete: !wasRecovered && !m.hasReplacedEntry && len(m.Report.LostOffsets) == 0 && m.Report.LostEntryCount == 0 &&
+		isLogComplete: !wasRecovered && m.cutIndex == 0 && !m.hasReplacedEntry && len(m.Report.LostOffsets) == 0 && m.Report.LostEntryCount == 0 &&
 			m.last.Index >= max(m.log.LastIndex, state.GetIndex()),
 	}
 }

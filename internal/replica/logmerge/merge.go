@@ -45,6 +45,8 @@ type merger struct {
 	hasReplacedEntry              bool
 	timeUnixMs, timeUncertaintyMs int64
 	restoredTimeUnixMs            *int64
+	// cutIndex is last.Index when the log reached before_offset, or 0.
+	cutIndex uint64
 	// partialRecordCount counts the kept records of the batch that before_offset divides.
 	partialRecordCount uint64
 	// snapshot is the latest one in the kept entries that State covers, or nil.
@@ -74,23 +76,23 @@ func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRe
 		return Result{}, err
 	}
 	var omitted *api.OffsetRange
-	isCut, hadSnapshot := false, m.State.Snapshot != nil && m.State.Snapshot.CoversBefore >= m.State.FirstOffset
+	hadSnapshot := m.State.Snapshot != nil && m.State.Snapshot.CoversBefore >= m.State.FirstOffset
 	err = s.visitEntries(ctx, log, func(entry *logstore.Entry, isVerified bool) error {
 		hadSnapshot = hadSnapshot || (entry.Index > m.State.Index && slices.ContainsFunc(entry.Body.Batches, func(batch *pb.Batch) bool { return batch.SnapshotCoversBefore != nil }))
 		if !isVerified && hasConflict {
-			if !isCut {
+			if m.cutIndex == 0 {
 				omitted = extendRange(omitted, computePreviousPosition(entry).NextOffset, entry.NextOffset)
 			}
 			return nil // Any of them may be an overwritten one, so all count as lost.
 		}
-		if !isCut {
+		if m.cutIndex == 0 {
 			if err := m.addEntry(ctx, entry, isVerified); !errors.Is(err, errEndOfLog) {
 				return err
 			}
-			isCut = true
+			m.cutIndex = m.last.Index
 		}
 		m.observeLaterSetting(entry, isVerified)
-		return nil
+		return m.appendLaterKeys(entry, isVerified)
 	})
 	if err != nil {
 		return Result{}, err
@@ -216,12 +218,7 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 	}
 	if entry.Body.Command.GetRestore() != nil {
 		body := entry.Body.CloneVT()
-		step := body.Command.GetRestore()
-		step.Keys = slices.DeleteFunc(step.Keys, m.isKeyOfLostRecord)
-		// A finished restore would vouch for records that the recovery may have lost.
-		if step.Status.GetFinished() {
-			step.Status = nil
-		}
+		m.fitRestoreStep(body.Command.GetRestore())
 		return m.appendBody(entry.Position, body)
 	}
 	return m.appendEntry(entry.Position, replica.CopyEntry(entry))
@@ -305,6 +302,25 @@ func (m *merger) isLost(offset uint64) bool {
 func (m *merger) isKeyOfLostRecord(record *pb.KeyRecord) bool {
 	offset := record.Result.GetOffset()
 	return record.StreamRun == nil && (m.isLost(offset) || offset >= m.getWholeBatchesEnd())
+}
+
+// clipKeys returns what remains of records in the merged log.
+func (m *merger) clipKeys(records []*pb.KeyRecord) (kept []*pb.KeyRecord) {
+	for _, record := range records {
+		if record = record.Clip(m.last.NextOffset); record != nil && !m.isKeyOfLostRecord(record) {
+			kept = append(kept, record)
+		}
+	}
+	return kept
+}
+
+// fitRestoreStep fits step to the merged records.
+func (m *merger) fitRestoreStep(step *pb.RestoreStep) {
+	step.Keys = m.clipKeys(step.Keys)
+	// A finished restore would vouch for records that the recovery may have lost.
+	if step.Status.GetFinished() {
+		step.Status = nil
+	}
 }
 
 // addKey omits the keys that the entries after the state write again, and those of

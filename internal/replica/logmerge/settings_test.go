@@ -40,10 +40,7 @@ func TestBeforeOffsetKeepsTheLaterSettingsThatTheStateLacks(t *testing.T) {
 	log := modelLog{}.addEntry(2, 2).addEntry(2, 2)
 	dropped := []*pb.Command{setCursor("rewound", 4), setCursor("deleted", 4), {Kind: &pb.Command_Truncate{Truncate: &pb.Truncation{BeforeOffset: 1}}}}
 	for _, command := range append(dropped, listSettings(4)...) {
-		log = log.addEntry(2, 0)
-		entry := log[len(log)-1]
-		entry.Body.Batches, entry.Body.Command = nil, command
-		entry.Raft.Data, _ = entry.Body.MarshalVT()
+		log = log.addCommand(command)
 	}
 	sources := Sources{Nodes: []Source{newSource(log, log, 3)}}
 	for _, beforeOffset := range []uint64{2, 3} {

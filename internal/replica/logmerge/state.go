@@ -20,7 +20,11 @@ func (m *merger) finishState() {
 	report.FirstOffset, report.NextOffset = min(max(report.FirstOffset, m.FirstOffset), m.last.NextOffset), m.last.NextOffset
 	report.CommittedOffset = max(report.CommittedOffset, report.FirstOffset)
 
-	clipState(state, m.last, m.getWholeBatchesEnd())
+	end := m.last
+	if m.cutIndex != 0 {
+		end.Index = min(end.Index, max(m.cutIndex, state.Index)) // The entries of appendLaterKeys can follow the state.
+	}
+	clipState(state, end, m.getWholeBatchesEnd())
 	state.FirstOffset = max(state.FirstOffset, min(m.FirstOffset, state.NextOffset))
 	if snapshot := state.Snapshot; snapshot != nil && (m.isLost(snapshot.Offset) || snapshot.Offset >= m.getWholeBatchesEnd()) {
 		state.Snapshot = m.snapshot
