@@ -263,13 +263,22 @@ func convertBool(value bool) int {
 // ReplaceExcluding is Replace for a group that does not fit on the stores for which isTooSmall is true.
 // They count as full, so the result may lower the zone spread instead of waiting for one of them.
 func (a *Allocator) ReplaceExcluding(storeIDs []uint64, removedID uint64, isTooSmall func(storeID uint64) bool) []uint64 {
+	return a.chooseExcluding(isTooSmall, func() []uint64 { return a.Replace(storeIDs, removedID, 0) })
+}
+
+// ResizeExcluding is Resize, but takes a store for which isTooSmall is true only if there is no other.
+func (a *Allocator) ResizeExcluding(storeIDs []uint64, replicaCount int, isTooSmall func(storeID uint64) bool) []uint64 {
+	return a.chooseExcluding(isTooSmall, func() []uint64 { return a.Resize(storeIDs, replicaCount) })
+}
+
+func (a *Allocator) chooseExcluding(isTooSmall func(storeID uint64) bool, choose func() []uint64) []uint64 {
 	defer a.updateZoneLimits()
 	for _, s := range a.candidates {
-		if s.State == Avoided && isTooSmall(s.ID) {
+		if state := s.State; s.isUsable() && isTooSmall(s.ID) {
 			s.State = Full
-			defer func() { s.State = Avoided }()
+			defer func() { s.State = state }()
 		}
 	}
 	a.updateZoneLimits()
-	return a.Replace(storeIDs, removedID, 0)
+	return choose()
 }

@@ -227,6 +227,9 @@ func (c *Controller) sweep() {
 	c.predecessors.releasePredecessors(&c.storeTable)
 	c.sweepOrder = slices.DeleteFunc(c.sweepOrder, func(g *group) bool { return g.isDeleted })
 	for _, g := range c.sweepOrder {
+		g.addPlannedBytes()
+	}
+	for _, g := range c.sweepOrder {
 		c.completeTarget(g)
 		c.repairTarget(g)
 		c.countGroup(g)
@@ -250,8 +253,10 @@ func (c *Controller) addGroup(config *pb.Descriptor, target []uint64) *group {
 }
 
 func (c *Controller) setTarget(g *group, target []uint64) {
+	g.subtractPlannedBytes()
 	g.target = target
 	c.refreshGroup(g)
+	g.addPlannedBytes()
 	if g.id != catalog.MetaGroupID {
 		c.allocator.Assign(g.id, target)
 	}

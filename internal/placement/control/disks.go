@@ -209,6 +209,9 @@ func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
 		}
 		searchCount++
 		target := b.allocator.Substitute(g.target, donor.record.Id, receiverIDs, donor.needsSpaceUrgently())
+		if target == nil && !donor.hasSpace() && len(receiverIDs) > 0 {
+			target = b.replaceInOtherZone(g, donor, receiverIDs)
+		}
 		if target == nil {
 			failures.addGroup(g)
 			continue
@@ -218,6 +221,19 @@ func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
 		donor.updateFilling(b.utilization, b.now)
 		slices.SortFunc(receivers, compareUtilization)
 	}
+}
+
+// replaceInOtherZone returns the target with one of receiverIDs instead of the full donor, or nil if a store that keeps the zone spread has room.
+func (b balancer) replaceInOtherZone(g *group, donor *store, receiverIDs []uint64) []uint64 {
+	target := b.allocator.ReplaceExcluding(g.target, donor.record.Id, func(storeID uint64) bool {
+		return !slices.Contains(g.target, storeID) && !b.stores[storeID].hasRoomFor(g.sizeBytes)
+	})
+	if !slices.ContainsFunc(target, func(storeID uint64) bool {
+		return !slices.Contains(g.target, storeID) && slices.Contains(receiverIDs, storeID)
+	}) {
+		return nil
+	}
+	return target
 }
 
 // canRelieve reports whether the store, with sizeBytes more, is still clearly emptier than donor. So the moves come to an end.

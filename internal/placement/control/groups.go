@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -190,9 +191,13 @@ func (c *Controller) SetReplicaCount(name string, pinnedID uint64, replicaCount 
 		return 0, err
 	}
 	if len(g.target) != replicaCount {
-		target := c.allocator.Resize(g.target, replicaCount)
+		isTooSmall := func(storeID uint64) bool { return !c.canAssign(g, storeID) }
+		target := c.allocator.ResizeExcluding(g.target, replicaCount, isTooSmall)
 		if target == nil {
 			return 0, c.refuseReplicaCount(name, replicaCount)
+		}
+		if slices.ContainsFunc(target, isTooSmall) {
+			return 0, api.Refusedf(api.Code_CODE_CONFLICT, "group %q cannot have %d replicas: too few nodes have room for its %d bytes", name, replicaCount, g.sizeBytes)
 		}
 		c.setTarget(g, target)
 	}

@@ -34,9 +34,15 @@ func (c *Controller) repairTarget(g *group) {
 			continue
 		}
 		target := c.allocator.Replace(g.target, s.record.Id, s.record.SuccessorId)
+		isTooSmall := func(storeID uint64) bool {
+			return !c.canAssign(g, storeID)
+		}
+		if slices.ContainsFunc(target, isTooSmall) {
+			target = c.allocator.ReplaceExcluding(g.target, s.record.Id, isTooSmall)
+		}
 		// A learner that refuses the payloads would leave the group without its full number of voters for good.
 		if target == nil && s.lacksPayloadSpace() && catalog.FindMember(g.config, s.record.Id).GetLearner() && c.countLive(catalog.ListVoters(g.config)) < len(g.target) {
-			target = c.allocator.ReplaceExcluding(g.target, s.record.Id, func(storeID uint64) bool { return c.stores[storeID].lacksPayloadSpace() })
+			target = c.allocator.ReplaceExcluding(g.target, s.record.Id, func(storeID uint64) bool { return c.stores[storeID].lacksPayloadSpace() || isTooSmall(storeID) })
 		}
 		if target != nil {
 			c.setTarget(g, target)
@@ -177,7 +183,7 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 		}
 	}
 	for _, storeID := range g.target {
-		if catalog.FindMember(g.config, storeID) == nil && c.isLive(storeID) && !c.defersDamagedStore(g, storeID) {
+		if catalog.FindMember(g.config, storeID) == nil && c.isLive(storeID) && !c.defersDamagedStore(g, storeID) && c.canStartCopy(g, c.stores[storeID]) {
 			if g.reserveCopy(c.stores[storeID]) {
 				return buildChange(pb.MembershipChange_KIND_ADD_LEARNER, storeID)
 			}

@@ -63,6 +63,8 @@ type tally struct {
 	writeLoad               uint64 // records per second, those of led groups times leaderWriteWeight
 	// assignedBytes is the size of the groups that should have a voter here. incomingBytes is that of incomingCount's.
 	assignedBytes, incomingBytes uint64
+	// plannedBytes is incomingBytes, but is complete before the sweep repairs its first group.
+	plannedBytes uint64
 }
 
 // editStore replaces the record of s with an edited copy.
@@ -276,7 +278,7 @@ func (c *Controller) checkSpaceWithout(leaving *store) error {
 			}
 		}
 	}
-	return nil
+	return c.checkRoomWithout(leaving)
 }
 
 // hasSpaceOn reports whether s has space for a new replica, or has a voter that stays.

@@ -168,7 +168,7 @@ func (j judge) checkGroups() {
 		j.buildOutageStep("sidelog recover group"), (*api.GroupHealth).GetUnavailable)
 	replicationStep := "Wait for the catch-up. If it makes no progress, remove the causes that the unhealthy groups name."
 	if len(j.listNodes(IsDown)) > 0 {
-		replicationStep = "Restart the nodes that are down. After --dead-after, a meta leader rebuilds their replicas on other nodes."
+		replicationStep = "Restart the nodes that are down. After --dead-after, a meta leader rebuilds their replicas on other nodes, as far as those have room."
 	}
 	addGroups(Warning, "groups-under-replicated", status.UnderReplicatedGroupCount-min(status.UnavailableGroupCount, status.UnderReplicatedGroupCount),
 		"available but under-replicated", replicationStep, func(group *api.GroupHealth) bool { return group.UnderReplicated && !group.Unavailable })

@@ -1,0 +1,88 @@
+package control
+
+// A repair or a resize may fill a store further than balancing does, but not until it refuses
+// imports: the loss of one node would then stop the writes of every group.
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/storage/disk"
+)
+
+// getSpareBytes returns the space that further copies may take. It leaves half a unit for imports.
+func (s *store) getSpareBytes() int64 {
+	mainStoreBytes := max(0, int64(s.status.GetDiskUsedBytes())-int64(s.status.GetSideBytes()))
+	return int64(s.status.GetDiskAvailableBytes()) - 9*disk.ComputeUnitBytes(int64(s.getCapacityBytes()), mainStoreBytes)/2
+}
+
+// canCopy reports whether s still accepts imports with a replica of sizeBytes, after other copies of pendingBytes.
+func (s *store) canCopy(sizeBytes, pendingBytes uint64) bool {
+	return sizeBytes == 0 || s.getCapacityBytes() == 0 || int64(sizeBytes+pendingBytes) <= s.getSpareBytes()
+}
+
+// ignoresSpace reports whether g is copied to storeID at any cost: it is the meta group, it has
+// too few voters to take writes, or the store replaces the disk of one of its members.
+func (c *Controller) ignoresSpace(g *group, storeID uint64) bool {
+	return g.id == catalog.MetaGroupID || g.isRecovering() ||
+		slices.ContainsFunc(g.config.Members, func(member *pb.Member) bool { return c.getOrAddStore(member.StoreId).record.SuccessorId == storeID })
+}
+
+// canAssign reports whether storeID has the space to be in the target of g.
+func (c *Controller) canAssign(g *group, storeID uint64) bool {
+	s := c.getOrAddStore(storeID)
+	return s.canCopy(g.sizeBytes, s.plannedBytes) || slices.Contains(g.target, storeID) || catalog.IsVoter(g.config, storeID) || c.ignoresSpace(g, storeID)
+}
+
+// canStartCopy checks the space again, because logs grow and take more of a disk than their size.
+func (c *Controller) canStartCopy(g *group, s *store) bool {
+	return g.copyTarget == s || s.canCopy(g.sizeBytes, s.copyBytes) || c.ignoresSpace(g, s.record.Id)
+}
+
+// listCopyTargets returns the stores of the target that have no voter yet.
+func (g *group) listCopyTargets() []*store {
+	if g.isOnTarget {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(g.getTargetStores()), func(s *store) bool { return catalog.IsVoter(g.config, s.record.Id) })
+}
+
+func (g *group) addPlannedBytes() {
+	for _, s := range g.listCopyTargets() {
+		s.plannedBytes += g.sizeBytes
+	}
+}
+
+func (g *group) subtractPlannedBytes() {
+	for _, s := range g.listCopyTargets() {
+		s.plannedBytes -= min(g.sizeBytes, s.plannedBytes)
+	}
+}
+
+// checkRoomWithout refuses to decommission leaving if its replicas do not fit on the other live stores.
+func (c *Controller) checkRoomWithout(leaving *store) error {
+	groups := slices.DeleteFunc(slices.Clone(c.sweepOrder), func(g *group) bool {
+		return g.isDeleted || g.id == catalog.MetaGroupID || !slices.Contains(g.target, leaving.record.Id)
+	})
+	slices.SortStableFunc(groups, func(x, y *group) int { return cmp.Compare(y.sizeBytes, x.sizeBytes) })
+	addedBytes := map[*store]uint64{}
+	getRemainingBytes := func(s *store) int64 { return s.getSpareBytes() - int64(s.plannedBytes+addedBytes[s]) }
+	for _, g := range groups {
+		var emptiest *store
+		for storeID, s := range c.stores {
+			if s.live && s.isInService() && !slices.Contains(g.target, storeID) && (emptiest == nil || getRemainingBytes(s) > getRemainingBytes(emptiest)) {
+				emptiest = s
+			}
+		}
+		if emptiest != nil && !emptiest.canCopy(g.sizeBytes, emptiest.plannedBytes+addedBytes[emptiest]) {
+			return cmp.Or(c.checkAllLivenessKnown(), error(api.Refusedf(api.Code_CODE_CONFLICT,
+				"cannot decommission node %s: no other node has room left for the %d bytes of group %q; free space or add a node first",
+				leaving.record.Address, g.sizeBytes, g.config.Name)))
+		}
+		addedBytes[emptiest] += g.sizeBytes
+	}
+	return nil
+}
