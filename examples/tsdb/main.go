@@ -84,6 +84,9 @@ func runReplica(ctx context.Context, root *keyRange, args []string) error {
 		return errors.New("replica needs --name, --dir and a --checkpoint-interval of at least 10")
 	}
 	store, err := openStore(*directory)
+	if err == nil {
+		err = store.bindDatabase(root.group.Name())
+	}
 	if err != nil {
 		return fmt.Errorf("open store in %s: %w", *directory, err)
 	}

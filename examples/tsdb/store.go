@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +51,28 @@ func (s *sum) Finish(bool) ([]byte, io.Closer, error) { return encodeValue(int64
 
 func encodeProgressKey(r *keyRange) []byte {
 	return append([]byte(progressPrefix), encodeValue(int64(r.group.ID()))...)
+}
+
+// bindDatabase records the name of the root range, and fails if the store holds the points of another database.
+func (s *store) bindDatabase(name string) error {
+	key := []byte(sourcePrefix)
+	sources, err := s.db.NewIter(&pebble.IterOptions{LowerBound: key, UpperBound: []byte(sourcePrefix + "\xff")})
+	if err != nil {
+		return err
+	}
+	isOwn := true
+	if sources.First() && bytes.Equal(sources.Key(), key) {
+		isOwn = string(sources.Value()) == name
+	} else if sources.Valid() { // Earlier releases recorded only the ranges.
+		isOwn = sources.SeekGE([]byte(sourcePrefix+name)) && string(sources.Key()) == sourcePrefix+name
+	}
+	if err := sources.Close(); err != nil {
+		return err
+	}
+	if !isOwn {
+		return fmt.Errorf("the store holds another database than %s: check --database and --dir", name)
+	}
+	return s.db.Set(key, []byte(name), pebble.Sync)
 }
 
 // bindRange records the cluster and group from which the store takes a range, and

@@ -378,3 +378,29 @@ func TestImportOfAPipeReachesEachRange(t *testing.T) {
 	h.input = nil
 	h.checkQuery(h.startReplica("a"))
 }
+
+func TestReplicaRefusesTheStoreOfAnotherDatabase(t *testing.T) {
+	h := newHarness(t, devcluster.Config{})
+	h.run("split", "host20")
+	h.run(append([]string{"import", "--job-id", "night"}, h.generateFiles("night", 1)...)...)
+	for _, database := range []string{"production", "tsdb.1"} {
+		h.globalArgs = nil
+		replica := h.startReplica("a")
+		h.checkQuery(replica)
+		require.NoError(t, replica.Kill())
+		h.globalArgs = []string{"--database", database}
+		refused := h.start("replica", "--name", "a", "--dir", filepath.Join(h.directory, "a"))
+		_, err := refused.output.ReadByte()
+		require.ErrorIs(t, err, io.EOF, "the replica of %s serves queries", database)
+		require.EqualError(t, refused.Wait(), "exit status 1")
+	}
+}
+
+func TestStoreOfAnEarlierReleaseBelongsToTheDatabaseOfItsRanges(t *testing.T) {
+	s, err := openStore(t.TempDir())
+	require.NoError(t, err)
+	defer s.db.Close()
+	require.NoError(t, s.db.Set([]byte(sourcePrefix+"staging"), []byte("group 2"), nil))
+	require.ErrorContains(t, s.bindDatabase("production"), "another database")
+	require.NoError(t, s.bindDatabase("staging"))
+}
