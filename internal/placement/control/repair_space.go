@@ -13,10 +13,10 @@ import (
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
-// getSpareBytes returns the space that further copies may take. It leaves half a unit for imports.
+// getSpareBytes returns the space that further copies may take. It leaves one unit for imports.
 func (s *store) getSpareBytes() int64 {
 	mainStoreBytes := max(0, int64(s.status.GetDiskUsedBytes())-int64(s.status.GetSideBytes()))
-	return int64(s.status.GetDiskAvailableBytes()) - 9*disk.ComputeUnitBytes(int64(s.getCapacityBytes()), mainStoreBytes)/2
+	return int64(s.status.GetDiskAvailableBytes()) - 5*disk.ComputeUnitBytes(int64(s.getCapacityBytes()), mainStoreBytes)
 }
 
 // canCopy reports whether s still accepts imports with a replica of sizeBytes, after other copies of pendingBytes.

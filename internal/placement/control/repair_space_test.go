@@ -31,7 +31,7 @@ func TestRepairLeavesTheSurvivorsRoomForImports(t *testing.T) {
 		s.run(10 * time.Minute)
 		utilizations := s.listUtilizations()[:3]
 		require.Less(t, slices.Max(utilizations), 0.875)
-		require.Greater(t, slices.Min(utilizations), 0.83)
+		require.Greater(t, slices.Min(utilizations), 0.82)
 		s.restartController()
 	}
 	added := s.addNode()
