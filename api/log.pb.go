@@ -2167,8 +2167,10 @@ type ListKeysResponse struct {
 	IssuerToken *uint64 `protobuf:"fixed64,9,opt,name=issuer_token,json=issuerToken,proto3,oneof" json:"issuer_token,omitempty"`
 	// Set with issuer_token: the term of the last record's entry, or 0 if that record is truncated or unreadable.
 	LastRecordTerm uint64 `protobuf:"varint,10,opt,name=last_record_term,json=lastRecordTerm,proto3" json:"last_record_term,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set with status once the group has issued an offset at cluster version 4.
+	LeaderHistory *LeaderHistory `protobuf:"bytes,11,opt,name=leader_history,json=leaderHistory,proto3" json:"leader_history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListKeysResponse) Reset() {
@@ -2243,6 +2245,68 @@ func (x *ListKeysResponse) GetLastRecordTerm() uint64 {
 	return 0
 }
 
+func (x *ListKeysResponse) GetLeaderHistory() *LeaderHistory {
+	if x != nil {
+		return x.LeaderHistory
+	}
+	return nil
+}
+
+// LeaderHistory describes the latest terms that have issued offsets, oldest first. Truncations and recoveries keep it.
+type LeaderHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ascending. A term's range ends at the next value, or at the end of the log.
+	FirstOffsets []uint64 `protobuf:"varint,1,rep,packed,name=first_offsets,json=firstOffsets,proto3" json:"first_offsets,omitempty"`
+	// One for each of first_offsets, random and nonzero. A group that was rolled back issues the same offsets with another token.
+	Tokens        []uint32 `protobuf:"fixed32,2,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderHistory) Reset() {
+	*x = LeaderHistory{}
+	mi := &file_api_log_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderHistory) ProtoMessage() {}
+
+func (x *LeaderHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderHistory.ProtoReflect.Descriptor instead.
+func (*LeaderHistory) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *LeaderHistory) GetFirstOffsets() []uint64 {
+	if x != nil {
+		return x.FirstOffsets
+	}
+	return nil
+}
+
+func (x *LeaderHistory) GetTokens() []uint32 {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
 // KeptLog describes what a recovery has kept of the group that it replaced.
 type KeptLog struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2255,13 +2319,15 @@ type KeptLog struct {
 	CommittedOffset uint64 `protobuf:"varint,5,opt,name=committed_offset,json=committedOffset,proto3" json:"committed_offset,omitempty"`
 	// For the last few terms with records, the offset after the term's last kept record.
 	EndOffsetsByTerm map[uint64]uint64 `protobuf:"bytes,6,rep,name=end_offsets_by_term,json=endOffsetsByTerm,proto3" json:"end_offsets_by_term,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The Restore.id with which the replaced group was filled, if any.
+	RestoreId     []byte `protobuf:"bytes,7,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeptLog) Reset() {
 	*x = KeptLog{}
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2339,7 @@ func (x *KeptLog) String() string {
 func (*KeptLog) ProtoMessage() {}
 
 func (x *KeptLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2352,7 @@ func (x *KeptLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptLog.ProtoReflect.Descriptor instead.
 func (*KeptLog) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{27}
+	return file_api_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *KeptLog) GetGroupId() uint64 {
@@ -2331,6 +2397,13 @@ func (x *KeptLog) GetEndOffsetsByTerm() map[uint64]uint64 {
 	return nil
 }
 
+func (x *KeptLog) GetRestoreId() []byte {
+	if x != nil {
+		return x.RestoreId
+	}
+	return nil
+}
+
 type SavedKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with each key that the group stores.
@@ -2343,7 +2416,7 @@ type SavedKey struct {
 
 func (x *SavedKey) Reset() {
 	*x = SavedKey{}
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2428,7 @@ func (x *SavedKey) String() string {
 func (*SavedKey) ProtoMessage() {}
 
 func (x *SavedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2441,7 @@ func (x *SavedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedKey.ProtoReflect.Descriptor instead.
 func (*SavedKey) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{28}
+	return file_api_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SavedKey) GetSequence() uint64 {
@@ -2409,7 +2482,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2494,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2507,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{29}
+	return file_api_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Record) GetOffset() uint64 {
@@ -2527,7 +2600,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2539,7 +2612,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2552,7 +2625,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{30}
+	return file_api_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadRequest) GetGroup() string {
@@ -2618,7 +2691,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2703,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,7 +2716,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{31}
+	return file_api_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadResponse) GetGroupId() uint64 {
@@ -2694,7 +2767,7 @@ type FindOffsetRequest struct {
 
 func (x *FindOffsetRequest) Reset() {
 	*x = FindOffsetRequest{}
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2706,7 +2779,7 @@ func (x *FindOffsetRequest) String() string {
 func (*FindOffsetRequest) ProtoMessage() {}
 
 func (x *FindOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2719,7 +2792,7 @@ func (x *FindOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{32}
+	return file_api_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FindOffsetRequest) GetGroup() string {
@@ -2771,7 +2844,7 @@ type FindOffsetResponse struct {
 
 func (x *FindOffsetResponse) Reset() {
 	*x = FindOffsetResponse{}
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2856,7 @@ func (x *FindOffsetResponse) String() string {
 func (*FindOffsetResponse) ProtoMessage() {}
 
 func (x *FindOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2869,7 @@ func (x *FindOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{33}
+	return file_api_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FindOffsetResponse) GetGroupId() uint64 {
@@ -2842,7 +2915,7 @@ type ReadRecordRequest struct {
 
 func (x *ReadRecordRequest) Reset() {
 	*x = ReadRecordRequest{}
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2927,7 @@ func (x *ReadRecordRequest) String() string {
 func (*ReadRecordRequest) ProtoMessage() {}
 
 func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2940,7 @@ func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{34}
+	return file_api_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadRecordRequest) GetGroup() string {
@@ -2925,7 +2998,7 @@ type ReadRecordResponse struct {
 
 func (x *ReadRecordResponse) Reset() {
 	*x = ReadRecordResponse{}
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3010,7 @@ func (x *ReadRecordResponse) String() string {
 func (*ReadRecordResponse) ProtoMessage() {}
 
 func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3023,7 @@ func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{35}
+	return file_api_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadRecordResponse) GetRecord() *Record {
@@ -2985,7 +3058,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3070,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3083,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{36}
+	return file_api_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SubscribeRequest) GetAdd() []*ReadRequest {
@@ -3037,7 +3110,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3049,7 +3122,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3062,7 +3135,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{37}
+	return file_api_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SubscribeEvent {
@@ -3086,7 +3159,7 @@ type SubscribeEvent struct {
 
 func (x *SubscribeEvent) Reset() {
 	*x = SubscribeEvent{}
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3171,7 @@ func (x *SubscribeEvent) String() string {
 func (*SubscribeEvent) ProtoMessage() {}
 
 func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3184,7 @@ func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEvent.ProtoReflect.Descriptor instead.
 func (*SubscribeEvent) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{38}
+	return file_api_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SubscribeEvent) GetGroup() string {
@@ -3169,7 +3242,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3254,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3267,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{39}
+	return file_api_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CommandRequest) GetGroup() string {
@@ -3375,7 +3448,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3460,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3473,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{40}
+	return file_api_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Restore) GetId() []byte {
@@ -3443,7 +3516,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3528,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3541,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{41}
+	return file_api_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RestoreStatus) GetId() []byte {
@@ -3503,7 +3576,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3588,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3601,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{42}
+	return file_api_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Skip) GetToOffset() uint64 {
@@ -3549,7 +3622,7 @@ type Truncate struct {
 
 func (x *Truncate) Reset() {
 	*x = Truncate{}
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3634,7 @@ func (x *Truncate) String() string {
 func (*Truncate) ProtoMessage() {}
 
 func (x *Truncate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3647,7 @@ func (x *Truncate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Truncate.ProtoReflect.Descriptor instead.
 func (*Truncate) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{43}
+	return file_api_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Truncate) GetBeforeOffset() uint64 {
@@ -3608,7 +3681,7 @@ type SetCursor struct {
 
 func (x *SetCursor) Reset() {
 	*x = SetCursor{}
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3620,7 +3693,7 @@ func (x *SetCursor) String() string {
 func (*SetCursor) ProtoMessage() {}
 
 func (x *SetCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3706,7 @@ func (x *SetCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursor.ProtoReflect.Descriptor instead.
 func (*SetCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{44}
+	return file_api_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetCursor) GetName() string {
@@ -3673,7 +3746,7 @@ type DeleteCursor struct {
 
 func (x *DeleteCursor) Reset() {
 	*x = DeleteCursor{}
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +3758,7 @@ func (x *DeleteCursor) String() string {
 func (*DeleteCursor) ProtoMessage() {}
 
 func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +3771,7 @@ func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursor.ProtoReflect.Descriptor instead.
 func (*DeleteCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{45}
+	return file_api_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DeleteCursor) GetName() string {
@@ -3722,7 +3795,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +3807,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +3820,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{46}
+	return file_api_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -3775,7 +3848,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +3860,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +3873,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{47}
+	return file_api_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -3833,7 +3906,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +3918,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +3931,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{48}
+	return file_api_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Retention) GetUseClusterDefault() bool {
@@ -3907,7 +3980,7 @@ type GetGroupRequest struct {
 
 func (x *GetGroupRequest) Reset() {
 	*x = GetGroupRequest{}
-	mi := &file_api_log_proto_msgTypes[49]
+	mi := &file_api_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3919,7 +3992,7 @@ func (x *GetGroupRequest) String() string {
 func (*GetGroupRequest) ProtoMessage() {}
 
 func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[49]
+	mi := &file_api_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3932,7 +4005,7 @@ func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{49}
+	return file_api_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetGroupRequest) GetGroup() string {
@@ -3966,7 +4039,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_api_log_proto_msgTypes[50]
+	mi := &file_api_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3978,7 +4051,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[50]
+	mi := &file_api_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3991,7 +4064,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{50}
+	return file_api_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Cursor) GetName() string {
@@ -4048,7 +4121,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_log_proto_msgTypes[51]
+	mi := &file_api_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4060,7 +4133,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[51]
+	mi := &file_api_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4073,7 +4146,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{51}
+	return file_api_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -4421,7 +4494,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x0fListKeysRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12%\n" +
-	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\xb4\x02\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\xf6\x02\n" +
 	"\x10ListKeysResponse\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.sidelog.v1.SavedKeyR\x04keys\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12*\n" +
@@ -4429,15 +4502,21 @@ const file_api_log_proto_rawDesc = "" +
 	"\tkept_logs\x18\b \x03(\v2\x13.sidelog.v1.KeptLogR\bkeptLogs\x12&\n" +
 	"\fissuer_token\x18\t \x01(\x06H\x00R\vissuerToken\x88\x01\x01\x12(\n" +
 	"\x10last_record_term\x18\n" +
-	" \x01(\x04R\x0elastRecordTermB\x0f\n" +
-	"\r_issuer_tokenJ\x04\b\x04\x10\b\"\xd3\x02\n" +
+	" \x01(\x04R\x0elastRecordTerm\x12@\n" +
+	"\x0eleader_history\x18\v \x01(\v2\x19.sidelog.v1.LeaderHistoryR\rleaderHistoryB\x0f\n" +
+	"\r_issuer_tokenJ\x04\b\x04\x10\b\"L\n" +
+	"\rLeaderHistory\x12#\n" +
+	"\rfirst_offsets\x18\x01 \x03(\x04R\ffirstOffsets\x12\x16\n" +
+	"\x06tokens\x18\x02 \x03(\aR\x06tokens\"\xf2\x02\n" +
 	"\aKeptLog\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12!\n" +
 	"\fissuer_token\x18\x02 \x01(\x06R\vissuerToken\x12#\n" +
 	"\rbefore_offset\x18\x03 \x01(\x04R\fbeforeOffset\x12\x1b\n" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12)\n" +
 	"\x10committed_offset\x18\x05 \x01(\x04R\x0fcommittedOffset\x12X\n" +
-	"\x13end_offsets_by_term\x18\x06 \x03(\v2).sidelog.v1.KeptLog.EndOffsetsByTermEntryR\x10endOffsetsByTerm\x1aC\n" +
+	"\x13end_offsets_by_term\x18\x06 \x03(\v2).sidelog.v1.KeptLog.EndOffsetsByTermEntryR\x10endOffsetsByTerm\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\a \x01(\fR\trestoreId\x1aC\n" +
 	"\x15EndOffsetsByTermEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\">\n" +
@@ -4638,7 +4717,7 @@ func file_api_log_proto_rawDescGZIP() []byte {
 }
 
 var file_api_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_api_log_proto_goTypes = []any{
 	(Consistency)(0),             // 0: sidelog.v1.Consistency
 	(ImportCheck_State)(0),       // 1: sidelog.v1.ImportCheck.State
@@ -4669,34 +4748,35 @@ var file_api_log_proto_goTypes = []any{
 	(*LookupStreamResponse)(nil), // 26: sidelog.v1.LookupStreamResponse
 	(*ListKeysRequest)(nil),      // 27: sidelog.v1.ListKeysRequest
 	(*ListKeysResponse)(nil),     // 28: sidelog.v1.ListKeysResponse
-	(*KeptLog)(nil),              // 29: sidelog.v1.KeptLog
-	(*SavedKey)(nil),             // 30: sidelog.v1.SavedKey
-	(*Record)(nil),               // 31: sidelog.v1.Record
-	(*ReadRequest)(nil),          // 32: sidelog.v1.ReadRequest
-	(*ReadResponse)(nil),         // 33: sidelog.v1.ReadResponse
-	(*FindOffsetRequest)(nil),    // 34: sidelog.v1.FindOffsetRequest
-	(*FindOffsetResponse)(nil),   // 35: sidelog.v1.FindOffsetResponse
-	(*ReadRecordRequest)(nil),    // 36: sidelog.v1.ReadRecordRequest
-	(*ReadRecordResponse)(nil),   // 37: sidelog.v1.ReadRecordResponse
-	(*SubscribeRequest)(nil),     // 38: sidelog.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),    // 39: sidelog.v1.SubscribeResponse
-	(*SubscribeEvent)(nil),       // 40: sidelog.v1.SubscribeEvent
-	(*CommandRequest)(nil),       // 41: sidelog.v1.CommandRequest
-	(*Restore)(nil),              // 42: sidelog.v1.Restore
-	(*RestoreStatus)(nil),        // 43: sidelog.v1.RestoreStatus
-	(*Skip)(nil),                 // 44: sidelog.v1.Skip
-	(*Truncate)(nil),             // 45: sidelog.v1.Truncate
-	(*SetCursor)(nil),            // 46: sidelog.v1.SetCursor
-	(*DeleteCursor)(nil),         // 47: sidelog.v1.DeleteCursor
-	(*Fence)(nil),                // 48: sidelog.v1.Fence
-	(*Seal)(nil),                 // 49: sidelog.v1.Seal
-	(*Retention)(nil),            // 50: sidelog.v1.Retention
-	(*GetGroupRequest)(nil),      // 51: sidelog.v1.GetGroupRequest
-	(*Cursor)(nil),               // 52: sidelog.v1.Cursor
-	(*GroupStatus)(nil),          // 53: sidelog.v1.GroupStatus
-	nil,                          // 54: sidelog.v1.KeptLog.EndOffsetsByTermEntry
-	(*Error)(nil),                // 55: sidelog.v1.Error
-	(*Snapshot)(nil),             // 56: sidelog.v1.Snapshot
+	(*LeaderHistory)(nil),        // 29: sidelog.v1.LeaderHistory
+	(*KeptLog)(nil),              // 30: sidelog.v1.KeptLog
+	(*SavedKey)(nil),             // 31: sidelog.v1.SavedKey
+	(*Record)(nil),               // 32: sidelog.v1.Record
+	(*ReadRequest)(nil),          // 33: sidelog.v1.ReadRequest
+	(*ReadResponse)(nil),         // 34: sidelog.v1.ReadResponse
+	(*FindOffsetRequest)(nil),    // 35: sidelog.v1.FindOffsetRequest
+	(*FindOffsetResponse)(nil),   // 36: sidelog.v1.FindOffsetResponse
+	(*ReadRecordRequest)(nil),    // 37: sidelog.v1.ReadRecordRequest
+	(*ReadRecordResponse)(nil),   // 38: sidelog.v1.ReadRecordResponse
+	(*SubscribeRequest)(nil),     // 39: sidelog.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 40: sidelog.v1.SubscribeResponse
+	(*SubscribeEvent)(nil),       // 41: sidelog.v1.SubscribeEvent
+	(*CommandRequest)(nil),       // 42: sidelog.v1.CommandRequest
+	(*Restore)(nil),              // 43: sidelog.v1.Restore
+	(*RestoreStatus)(nil),        // 44: sidelog.v1.RestoreStatus
+	(*Skip)(nil),                 // 45: sidelog.v1.Skip
+	(*Truncate)(nil),             // 46: sidelog.v1.Truncate
+	(*SetCursor)(nil),            // 47: sidelog.v1.SetCursor
+	(*DeleteCursor)(nil),         // 48: sidelog.v1.DeleteCursor
+	(*Fence)(nil),                // 49: sidelog.v1.Fence
+	(*Seal)(nil),                 // 50: sidelog.v1.Seal
+	(*Retention)(nil),            // 51: sidelog.v1.Retention
+	(*GetGroupRequest)(nil),      // 52: sidelog.v1.GetGroupRequest
+	(*Cursor)(nil),               // 53: sidelog.v1.Cursor
+	(*GroupStatus)(nil),          // 54: sidelog.v1.GroupStatus
+	nil,                          // 55: sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	(*Error)(nil),                // 56: sidelog.v1.Error
+	(*Snapshot)(nil),             // 57: sidelog.v1.Snapshot
 }
 var file_api_log_proto_depIdxs = []int32{
 	3,  // 0: sidelog.v1.AppendOptions.producer:type_name -> sidelog.v1.Producer
@@ -4704,7 +4784,7 @@ var file_api_log_proto_depIdxs = []int32{
 	6,  // 2: sidelog.v1.AppendOptions.stream:type_name -> sidelog.v1.StreamPosition
 	2,  // 3: sidelog.v1.AppendRequest.records:type_name -> sidelog.v1.NewRecord
 	4,  // 4: sidelog.v1.AppendRequest.options:type_name -> sidelog.v1.AppendOptions
-	55, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
+	56, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
 	8,  // 6: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
 	9,  // 7: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
 	13, // 8: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
@@ -4718,70 +4798,71 @@ var file_api_log_proto_depIdxs = []int32{
 	22, // 16: sidelog.v1.CheckImportRequest.files:type_name -> sidelog.v1.ImportQuery
 	5,  // 17: sidelog.v1.ImportQuery.file:type_name -> sidelog.v1.ImportFile
 	24, // 18: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
-	53, // 19: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
+	54, // 19: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
 	1,  // 20: sidelog.v1.ImportCheck.state:type_name -> sidelog.v1.ImportCheck.State
 	9,  // 21: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
 	5,  // 22: sidelog.v1.ImportCheck.saved_as:type_name -> sidelog.v1.ImportFile
 	24, // 23: sidelog.v1.ImportCheck.same_fingerprint:type_name -> sidelog.v1.ImportCheck
 	7,  // 24: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
 	7,  // 25: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
-	30, // 26: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
-	53, // 27: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
-	29, // 28: sidelog.v1.ListKeysResponse.kept_logs:type_name -> sidelog.v1.KeptLog
-	54, // 29: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
-	0,  // 30: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
-	31, // 31: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
-	0,  // 32: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
-	0,  // 33: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
-	31, // 34: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
-	32, // 35: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
-	40, // 36: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
-	33, // 37: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
-	55, // 38: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
-	45, // 39: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
-	46, // 40: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
-	47, // 41: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
-	48, // 42: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
-	49, // 43: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
-	50, // 44: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
-	44, // 45: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
-	42, // 46: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
-	0,  // 47: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
-	52, // 48: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
-	56, // 49: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
-	50, // 50: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
-	43, // 51: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
-	8,  // 52: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
-	10, // 53: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
-	12, // 54: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
-	19, // 55: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
-	21, // 56: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
-	25, // 57: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
-	27, // 58: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
-	32, // 59: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
-	34, // 60: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
-	36, // 61: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
-	38, // 62: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
-	41, // 63: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
-	51, // 64: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
-	9,  // 65: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
-	11, // 66: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
-	16, // 67: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
-	20, // 68: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
-	23, // 69: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
-	26, // 70: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
-	28, // 71: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
-	33, // 72: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
-	35, // 73: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
-	37, // 74: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
-	39, // 75: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
-	53, // 76: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
-	53, // 77: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
-	65, // [65:78] is the sub-list for method output_type
-	52, // [52:65] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	31, // 26: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
+	54, // 27: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
+	30, // 28: sidelog.v1.ListKeysResponse.kept_logs:type_name -> sidelog.v1.KeptLog
+	29, // 29: sidelog.v1.ListKeysResponse.leader_history:type_name -> sidelog.v1.LeaderHistory
+	55, // 30: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	0,  // 31: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
+	32, // 32: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
+	0,  // 33: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
+	0,  // 34: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
+	32, // 35: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
+	33, // 36: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
+	41, // 37: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
+	34, // 38: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
+	56, // 39: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
+	46, // 40: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
+	47, // 41: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
+	48, // 42: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
+	49, // 43: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
+	50, // 44: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
+	51, // 45: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
+	45, // 46: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
+	43, // 47: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
+	0,  // 48: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
+	53, // 49: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
+	57, // 50: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
+	51, // 51: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
+	44, // 52: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
+	8,  // 53: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
+	10, // 54: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
+	12, // 55: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
+	19, // 56: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
+	21, // 57: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
+	25, // 58: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
+	27, // 59: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
+	33, // 60: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
+	35, // 61: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
+	37, // 62: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
+	39, // 63: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
+	42, // 64: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
+	52, // 65: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
+	9,  // 66: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
+	11, // 67: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
+	16, // 68: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
+	20, // 69: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
+	23, // 70: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
+	26, // 71: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
+	28, // 72: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
+	34, // 73: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
+	36, // 74: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
+	38, // 75: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
+	40, // 76: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
+	54, // 77: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
+	54, // 78: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
+	66, // [66:79] is the sub-list for method output_type
+	53, // [53:66] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_api_log_proto_init() }
@@ -4807,8 +4888,8 @@ func file_api_log_proto_init() {
 	file_api_log_proto_msgTypes[20].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[26].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[39].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[40].OneofWrappers = []any{
 		(*CommandRequest_Truncate)(nil),
 		(*CommandRequest_SetCursor)(nil),
 		(*CommandRequest_DeleteCursor)(nil),
@@ -4818,14 +4899,14 @@ func file_api_log_proto_init() {
 		(*CommandRequest_Skip)(nil),
 		(*CommandRequest_Restore)(nil),
 	}
-	file_api_log_proto_msgTypes[51].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[52].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_log_proto_rawDesc), len(file_api_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -17,6 +17,6 @@ A group of an earlier generation needs the catalog's record of its deletion. A t
 The manifest holds the token in `status.leader`. A new field would be unreadable for release 9e0eb49, and a separate file could get lost unnoticed.
 
 **Limits.** The catalog keeps 32,768 ranges; the deletion of an older group needs `--accept-replaced`. An image that includes the meta leader's memory repeats its token.
-A copy that was saved before version 4, or by 9e0eb49, has no token (`TestBackupAfterARollbackAtVersion3`, which is expected to fail).
+A copy that was saved before version 4, or by 9e0eb49, has no token, and is [kept](bug-backup-unconfirmed-copies.md).
 
 **Tests.** `sidelog.TestBackupKeepsGroupsThatARollbackHasLost`, `TestBackupAfterARollbackAndTheDeletionOfAReusedID`, `TestBackupAfterARollbackAndTheTruncationOfAReusedID` and `backup.TestHasHeldGroup`.

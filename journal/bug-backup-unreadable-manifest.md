@@ -11,4 +11,4 @@
 **The same mistake for segments** was missed at first, and found by an independent model tester of that fix. A failed read skipped the comparison that detects a rollback.
 It now fails the group. If the last segment is damaged, the records before it are compared instead.
 
-**Tests.** `backup.TestUnreadableManifestIsNotTakenForDamaged` and `TestUnreadableSegmentDoesNotSkipTheComparison`.
+**Tests.** `backup.TestUnreadableManifestIsNotTakenForDamaged`, `TestUnreadableSegmentDoesNotSkipTheComparison` and `TestRecordsBeforeADamagedSegmentAreCompared`.

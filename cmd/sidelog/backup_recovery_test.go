@@ -14,7 +14,6 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // replaceWithEmptyNodes restarts the nodes without their data.
@@ -202,6 +201,7 @@ func TestBackupAcceptsGroupsThatChangedAroundARecovery(t *testing.T) {
 	sh, cluster := startCluster(t, devcluster.Config{})
 	directory := t.TempDir()
 	sh.run("group", "create", "deleted", "restored")
+	sh.withInput("saved").run("append", "deleted")
 	sh.withInput("saved").run("append", "restored")
 	sh.run("truncate", "restored", "--before", "1")
 	sh.run("backup", directory)
@@ -215,14 +215,9 @@ func TestBackupAcceptsGroupsThatChangedAroundARecovery(t *testing.T) {
 	sh.run("recover", "group", "--all", "--accept-data-loss")
 	sh.run("group", "delete", "deleted")
 
-	_, stderr, _ := sh.tryRun("backup", directory)
-	for name, refusal := range map[string]string{"deleted": "the recovered meta group does not list it", "restored": "may lack its records"} {
-		t.Run(name, func(t *testing.T) {
-			var violation error
-			if strings.Contains(stderr, refusal) {
-				violation = errors.New(stderr)
-			}
-			knownbug.ExpectFailure(t, "The first backup after a recovery can refuse a group that has lost nothing", violation)
-		})
-	}
+	sh.run("backup", directory)
+	require.NotContains(t, sh.run("generation", "list", directory, "--generation", "2"), "deleted")
+	sh.run("generation", "prune", directory, "--keep-last", "1")
+	sh.run("restore", directory, "deleted", "--generation", "1")
+	require.Equal(t, "saved\n", sh.run("read", "deleted"))
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func rollBackAfterBackup(t *testing.T) (_ shell, directory string) {
@@ -156,15 +154,32 @@ func TestBackupAfterARollbackAndTheTruncationOfAReusedID(t *testing.T) {
 
 func TestBackupAfterARollbackAtVersion3(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.StartVersion3Cluster(t)
-	sh := shell{t: t, addresses: cluster.Addresses()}
-	directory := rollBackCluster(sh, cluster, "lost-1")
-	createTruncatedReplacement(sh)
-	var violation error
-	if _, _, err := sh.tryRun("backup", directory, "lost-1"); err == nil {
-		violation = errors.New("backup took another group with the name and the ID of lost-1 for its continuation")
+	for name, reuseID := range map[string]func(shell){
+		"truncated": createTruncatedReplacement,
+		"deleted": func(sh shell) {
+			sh.run("group", "create", "takes-the-id")
+			sh.run("group", "delete", "takes-the-id")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := devtest.StartVersion3Cluster(t)
+			sh := shell{t: t, addresses: cluster.Addresses()}
+			directory := rollBackCluster(sh, cluster, "lost-1")
+			reuseID(sh)
+			sh.run("group", "create", "lost-2")
+			_, stderr, err := sh.tryRun("backup", directory)
+			require.NoError(t, err, stderr)
+			for range 2 {
+				sh.run("backup", directory)
+				require.Contains(t, sh.run("generation", "prune", directory, "--keep-last", "1"), "generations [1] keep their unconfirmed copies")
+			}
+			require.Contains(t, stderr, "1 groups, such as lost-1; their copies stay in generation 1")
+			sh.run("restore", directory, "lost-1", "--generation", "1", "--as", "copy")
+			require.Equal(t, "saved\n", sh.run("read", "copy"))
+			require.Contains(t, sh.run("generation", "prune", directory, "--keep-last", "1", "--accept-replaced"), "removed generations [1]")
+		})
 	}
-	knownbug.ExpectFailure(t, "A group that was last saved before cluster version 4, and that a rollback has lost, can count as deleted", violation)
 }
 
 func TestBackupAfterARollbackAndTheTruncationOfReusedOffsets(t *testing.T) {
@@ -173,11 +188,7 @@ func TestBackupAfterARollbackAndTheTruncationOfReusedOffsets(t *testing.T) {
 	directory := rollBackCluster(sh, cluster, "kept")
 	sh.withInput("other").run("append", "kept")
 	sh.run("truncate", "kept", "--before", "1")
-	var violation error
-	if _, _, err := sh.tryRun("backup", directory, "kept"); err == nil {
-		violation = errors.New("backup took the truncation of another record at offset 0 for that of the saved one")
-	}
-	knownbug.ExpectFailure(t, "Records that a rollback has lost can count as truncated", violation)
+	sh.requireFailure("restore that one", "backup", directory, "kept")
 }
 
 func TestBackupLeavesOutGroupsThatALaterMetaLeaderHasDeleted(t *testing.T) {

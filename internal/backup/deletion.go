@@ -38,17 +38,41 @@ func (r *saveRun) dropDeletedGroups(ctx context.Context) GroupErrors {
 			failures[name] = errors.New("an earlier backup found it lost or replaced by another group; restore it, or pass --accept-replaced to leave it out")
 		case err != nil || markerError != nil:
 			failures[name] = fmt.Errorf("confirm its deletion: %w", errors.Join(err, markerError))
+		case r.hasDisplacedCopy(saved):
+			r.dropCopy(name, false)
 		case cluster.NextGroupId == 0:
 			failures[name] = errors.New("the meta leader runs an earlier release, which cannot tell its deletion from its loss; finish the upgrade, or pass --accept-replaced to leave it out")
+		case getMetaGeneration(saved) < cluster.MetaGeneration && loadIdentity(saved.Status) != nil && !listedIDs[groupID] && hasHeldGroup(cluster, saved.Status):
+			// The operator may have deleted an incomplete group in order to restore it.
+			r.dropCopy(name, false)
 		case getMetaGeneration(saved) < cluster.MetaGeneration:
 			failures[name] = errors.New("the recovered meta group does not list it, so it may have been lost; restore it, or pass --accept-replaced to leave it out")
 		case saved.Generation != format1Generation && (listedIDs[groupID] || !hasHeldGroup(cluster, saved.Status)):
 			failures[name] = errors.Join(errUnknownToCatalog, r.directory.writeLossMarker(name))
 		default:
-			delete(r.copies, name)
+			r.dropCopy(name, isIdentifiedByToken(cluster, saved.Status))
 		}
 	}
 	return failures
+}
+
+func (r *saveRun) dropCopy(name string, isConfirmed bool) {
+	delete(r.copies, name)
+	r.unconfirmedNames[name] = !isConfirmed
+}
+
+// hasDisplacedCopy reports whether the new generation also has the saved group under its displaced name.
+func (r *saveRun) hasDisplacedCopy(saved *backuppb.GroupCopy) bool {
+	displaced := r.copies[getDisplacedName(saved.Status)]
+	return displaced != nil && displaced != saved && displaced.Status.GetGroupId() == saved.Status.GetGroupId()
+}
+
+// isIdentifiedByToken reports whether hasHeldGroup had more evidence than the ID, which a rolled-back catalog issues again.
+func isIdentifiedByToken(cluster *api.ClusterStatus, saved *api.GroupStatus) bool {
+	identity := loadIdentity(saved)
+	return identity.GetIssuerToken() != 0 || slices.ContainsFunc(cluster.GroupIdHistory.GetRanges(), func(issued *api.GroupIDRange) bool {
+		return issued.IssuerToken == identity.GetCatalogToken()
+	})
 }
 
 // hasHeldGroup reports whether the catalog, which lacks the saved group, has a record of it.

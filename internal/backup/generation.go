@@ -126,13 +126,16 @@ func (d *Directory) checkGenerationExists(numbers []uint64, number uint64) error
 var errNewerFormat = errors.New("a later release wrote it")
 
 // errUnreadableManifest marks a failed read, which is no evidence of damage.
-var errUnreadableManifest = errors.New("a manifest is unreadable; if that persists, remove it with 'sidelog generation prune --generation'")
+var errUnreadableManifest = errors.New("a manifest is unreadable; if that persists, delete the file, which loses the copies that only it lists")
 
 func (d *Directory) readGeneration(number uint64) (*backuppb.Generation, error) {
 	if number == format1Generation {
 		return d.readFormat1Generation()
 	}
-	path := d.getManifestPath(number)
+	return d.readManifest(d.getManifestPath(number), number)
+}
+
+func (d *Directory) readManifest(path string, number uint64) (*backuppb.Generation, error) {
 	content, err := d.readFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnreadableManifest, err)
@@ -160,9 +163,24 @@ func (d *Directory) readGeneration(number uint64) (*backuppb.Generation, error) 
 func renameDisplacedCopies(copies []*backuppb.GroupCopy) {
 	for index := 1; index < len(copies); index++ {
 		if status := copies[index].Status; status != nil && status.Group <= copies[index-1].Status.GetGroup() {
-			status.Group = (&pb.Descriptor{Name: status.Group, GroupId: status.GroupId}).GetDisplacedName()
+			status.Group = getDisplacedName(status)
 		}
 	}
+}
+
+func getDisplacedName(status *api.GroupStatus) string {
+	return (&pb.Descriptor{Name: status.GetGroup(), GroupId: status.GetGroupId()}).GetDisplacedName()
+}
+
+// findDisplacedCopy returns the copy that has the former name of the displaced group name, or nil.
+func findDisplacedCopy(generation *backuppb.Generation, name string) *backuppb.GroupCopy {
+	groupID := pb.ParseDisplacedName(name)
+	for _, saved := range generation.Groups {
+		if saved.Status.GetGroupId() == groupID && getDisplacedName(saved.Status) == name {
+			return saved
+		}
+	}
+	return nil
 }
 
 func checkCopyNames(copies []*backuppb.GroupCopy) error {
@@ -177,7 +195,11 @@ func checkCopyNames(copies []*backuppb.GroupCopy) error {
 
 // writeGeneration is the commit point of a run. The group directories must be synced.
 func (d *Directory) writeGeneration(generation *backuppb.Generation) error {
-	// readGeneration would refuse the fields of a cluster that runs a later release.
+	return d.writeManifest(d.getManifestPath(generation.Number), generation)
+}
+
+func (d *Directory) writeManifest(path string, generation *backuppb.Generation) error {
+	// readManifest would refuse the fields of a cluster that runs a later release.
 	pb.DiscardUnknownFields(generation)
 	body, err := generation.MarshalVT()
 	if err := errors.Join(err, checkCopyNames(generation.Groups)); err != nil {
@@ -187,7 +209,7 @@ func (d *Directory) writeGeneration(generation *backuppb.Generation) error {
 		return err
 	}
 	content := append([]byte(manifestFormatLine), body...)
-	if err := d.writeFile(d.getManifestPath(generation.Number), append(content, api.ComputeDigest(content)...)); err != nil {
+	if err := d.writeFile(path, append(content, api.ComputeDigest(content)...)); err != nil {
 		return err
 	}
 	return d.syncDirectory(d.joinPath(generationsDirectory))

@@ -15,6 +15,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/backup/backuppb"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
@@ -187,4 +188,14 @@ func (f fixture) flipLastBit(path string) {
 	require.NoError(f, err)
 	content[len(content)-1] ^= 1
 	require.NoError(f, os.WriteFile(path, content, 0o600))
+}
+
+// editCopies rewrites the manifest of a generation.
+func (f fixture) editCopies(number uint64, edit func(*backuppb.GroupCopy)) {
+	generation, err := f.readGeneration(number)
+	require.NoError(f, err)
+	for _, saved := range generation.Groups {
+		edit(saved)
+	}
+	require.NoError(f, f.writeGeneration(generation))
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"encoding/hex"
+	"slices"
 	"strings"
 
 	"github.com/milvale/sidelog/api"
@@ -12,11 +13,27 @@ const identityPrefix = "identity/"
 
 // saveIdentity stores the identity from the last page of keys in its status. It replaces the
 // leader's address, which no restore reads, because release 9e0eb49 refuses a manifest with a new field.
-func saveIdentity(page *api.ListKeysResponse) {
-	if page.IssuerToken != nil {
-		content, _ := (&backuppb.LogIdentity{IssuerToken: *page.IssuerToken, LastRecordTerm: page.LastRecordTerm}).MarshalVT() // It has no field that can fail.
-		page.Status.Leader = identityPrefix + hex.EncodeToString(content)
+func saveIdentity(page *api.ListKeysResponse, catalogToken uint64) {
+	if page.IssuerToken == nil {
+		return
 	}
+	identity := &backuppb.LogIdentity{
+		IssuerToken: *page.IssuerToken, LastRecordTerm: page.LastRecordTerm, LeaderToken: findLeaderToken(page.LeaderHistory, page.Status.NextOffset),
+	}
+	if identity.IssuerToken == 0 {
+		identity.CatalogToken = catalogToken
+	}
+	content, _ := identity.MarshalVT() // It has no field that can fail.
+	page.Status.Leader = identityPrefix + hex.EncodeToString(content)
+}
+
+// findLeaderToken returns the token of the last offset before nextOffset, or 0 if history does not cover it.
+func findLeaderToken(history *api.LeaderHistory, nextOffset uint64) uint32 {
+	count, _ := slices.BinarySearch(history.GetFirstOffsets(), nextOffset)
+	if count == 0 || count > len(history.Tokens) {
+		return 0
+	}
+	return history.Tokens[count-1]
 }
 
 // loadIdentity returns nil for a status that was saved by an earlier release or below cluster version 4.

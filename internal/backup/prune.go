@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -26,7 +28,9 @@ type PrunePolicy struct {
 	// latest complete one, so that backups that stopped do not age out. If that
 	// one is stamped in the future, the present time takes its place (I9).
 	KeepWithin time.Duration
-	DryRun     bool
+	// AcceptReplaced also removes the unconfirmed copies of those generations.
+	AcceptReplaced bool
+	DryRun         bool
 }
 
 // PruneResult describes what Prune removed, or would remove.
@@ -34,6 +38,8 @@ type PruneResult struct {
 	Generations []uint64 `json:"removed_generations"`
 	FileCount   int      `json:"removed_file_count"`
 	SizeBytes   uint64   `json:"removed_bytes"`
+	// UnconfirmedGenerations holds the selected generations that stay, with only their unconfirmed copies.
+	UnconfirmedGenerations []uint64 `json:"unconfirmed_generations,omitempty"`
 }
 
 func (p PrunePolicy) validate() error {
@@ -84,8 +90,11 @@ type pruner struct {
 	// references holds, by group ID, what the remaining generations need.
 	references map[uint64]*references
 	// kept holds the generations that stay, the latest first, and removed the latest readable one that goes.
-	kept, removed []*backuppb.Generation
-	result        PruneResult
+	kept    []*backuppb.Generation
+	removed *backuppb.Generation
+	// reduced holds the reduced manifests that are to replace their generations.
+	reduced []*backuppb.Generation
+	result  PruneResult
 }
 
 type references struct {
@@ -127,19 +136,44 @@ func (p *pruner) planRemovals() error {
 		switch {
 		case isRemoved && err == nil && generation == latestComplete:
 			return fmt.Errorf("generation %d is the latest complete one, which is never removed", number)
+		case isRemoved && err != nil && latestComplete == nil:
+			return fmt.Errorf("generation %d may be the latest complete one, which is never removed; add a complete one with 'sidelog backup', or delete %s: %w", number, p.getManifestPath(number), err)
 		case isRemoved:
-			p.result.Generations = append(p.result.Generations, number)
-			if err == nil && p.removed == nil {
-				p.removed = append(p.removed, generation)
+			if err := p.planRemoval(number, generation); err != nil {
+				return err
 			}
 		case err != nil:
-			return fmt.Errorf("nothing was removed, because the files that generation %d needs are unknown; remove it with --generation: %w", number, err)
+			return fmt.Errorf("nothing was removed, because the files that generation %d needs are unknown; remove it with --generation, or delete its manifest: %w", number, err)
+		case isReduced(generation):
+			p.addReferences(generation)
 		default:
 			p.kept = append(p.kept, generation)
 			p.addReferences(generation)
 		}
 	}
 	slices.Sort(p.result.Generations)
+	slices.Sort(p.result.UnconfirmedGenerations)
+	return nil
+}
+
+// planRemoval removes all of a generation but its unconfirmed copies. generation is nil if its manifest cannot be read.
+func (p *pruner) planRemoval(number uint64, generation *backuppb.Generation) (err error) {
+	var reduced *backuppb.Generation
+	if !p.policy.AcceptReplaced {
+		if reduced, err = p.readReducedManifest(number); err != nil {
+			return fmt.Errorf("nothing was removed, because the unconfirmed copies of generation %d are unknown; --accept-replaced removes them: %w", number, err)
+		}
+	}
+	p.removed = cmp.Or(p.removed, generation)
+	if reduced == nil {
+		p.result.Generations = append(p.result.Generations, number)
+		return nil
+	}
+	if !isReduced(generation) {
+		p.reduced, generation = append(p.reduced, reduced), reduced
+	}
+	p.addReferences(generation)
+	p.result.UnconfirmedGenerations = append(p.result.UnconfirmedGenerations, number)
 	return nil
 }
 
@@ -166,7 +200,15 @@ func (p *pruner) addReferences(generation *backuppb.Generation) {
 // removeManifests always syncs: an interrupted call may have removed manifests that a power loss would bring back (I2).
 func (p *pruner) removeManifests() error {
 	for _, number := range p.result.Generations {
+		if err := p.removeFile(p.getReducedManifestPath(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 		if err := p.removeFile(p.getManifestPath(number)); err != nil {
+			return err
+		}
+	}
+	for _, generation := range p.reduced {
+		if err := p.reduceGeneration(generation); err != nil {
 			return err
 		}
 	}
@@ -175,6 +217,19 @@ func (p *pruner) removeManifests() error {
 		return err
 	}
 	return p.syncDirectory(directory)
+}
+
+// reduceGeneration keeps the file of the reduced manifest, which later calls of Prune read.
+func (p *pruner) reduceGeneration(reduced *backuppb.Generation) error {
+	if p.policy.DryRun {
+		return nil
+	}
+	// A hard link needs no free block.
+	path := p.joinPath(generationsDirectory, fmt.Sprint(localfile.PartialPrefix, reduced.Number))
+	if p.fs.Link(p.getReducedManifestPath(reduced.Number), path) != nil {
+		return p.writeGeneration(reduced)
+	}
+	return p.fs.Rename(path, p.getManifestPath(reduced.Number))
 }
 
 func (p *pruner) removeDataFiles(ctx context.Context) error {

@@ -12,17 +12,17 @@ import (
 
 // checkRestorability reads the files of the generations that stay, and refuses a removal that
 // leaves no intact complete generation, or a group without an intact copy (I13). A rule then
-// removes nothing. A generation that is named goes, unless it has what the others lack.
+// removes nothing. A generation that is named goes, unless it has, or may have, what the others lack.
 func (p *pruner) checkRestorability(ctx context.Context) error {
-	if len(p.removed) == 0 {
+	if len(p.result.Generations)+len(p.reduced) == 0 {
 		return nil
 	}
 	v := &verifier{Directory: p.Directory}
 	// findMissing returns nil if check passes for some generation that stays.
 	findMissing := func(isRelevant func(*backuppb.Generation) bool, check func(*backuppb.Generation) error) error {
-		_, damage := findIntactGeneration(p.kept, isRelevant, check)
-		if damage != nil && p.policy.Generation != nil {
-			if isNeeded, _ := findIntactGeneration(p.removed, isRelevant, check); !isNeeded {
+		damage := requireIntactGeneration(p.kept, isRelevant, check)
+		if damage != nil && p.policy.Generation != nil && p.removed != nil {
+			if !isRelevant(p.removed) || !mayBeIntact(check(p.removed)) {
 				return nil
 			}
 		}
@@ -31,6 +31,9 @@ func (p *pruner) checkRestorability(ctx context.Context) error {
 	var names []string
 	for _, generation := range p.kept {
 		names = slices.Compact(slices.Sorted(slices.Values(append(names, listCopyNames(generation)...))))
+	}
+	if err := p.checkLatestCopies(ctx, v, names); err != nil {
+		return err
 	}
 	err := runTasks(ctx, names, math.MaxInt64, func(ctx context.Context, _ *task, name string) error {
 		return findMissing(func(generation *backuppb.Generation) bool {
@@ -48,17 +51,34 @@ func (p *pruner) checkRestorability(ctx context.Context) error {
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-// findIntactGeneration returns the first failure unless check passes for a relevant generation.
-func findIntactGeneration(generations []*backuppb.Generation, isRelevant func(*backuppb.Generation) bool, check func(*backuppb.Generation) error) (isFound bool, damage error) {
+// checkLatestCopies refuses to remove the latest generation if it has an intact copy of a group that is not in keptNames.
+// Only a later generation can show that a group was deleted.
+func (p *pruner) checkLatestCopies(ctx context.Context, v *verifier, keptNames []string) error {
+	if p.removed == nil || p.policy.AcceptReplaced || (len(p.kept) > 0 && p.kept[0].Number > p.removed.Number) {
+		return nil
+	}
+	for _, saved := range p.removed.Groups {
+		if _, isKept := slices.BinarySearch(keptNames, saved.Status.Group); !isKept && saved.Generation != format1Generation && mayBeIntact(v.verifyCopy(ctx, saved)) {
+			return fmt.Errorf("nothing was removed, because generation %d has the only copy of group %s; run 'sidelog backup' first, or pass --accept-replaced", p.removed.Number, saved.Status.Group)
+		}
+	}
+	return nil
+}
+
+// mayBeIntact reports whether the result of a check is no evidence of damage.
+func mayBeIntact(err error) bool { return err == nil || isFailedRead(err) }
+
+// requireIntactGeneration returns the first failure unless check passes for a relevant generation.
+func requireIntactGeneration(generations []*backuppb.Generation, isRelevant func(*backuppb.Generation) bool, check func(*backuppb.Generation) error) (damage error) {
 	for _, generation := range generations {
 		if !isRelevant(generation) {
 			continue
 		}
 		err := check(generation)
 		if err == nil {
-			return true, nil
+			return nil
 		}
 		damage = cmp.Or(damage, fmt.Errorf("generation %d: %w", generation.Number, err))
 	}
-	return false, damage
+	return damage
 }

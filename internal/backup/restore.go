@@ -123,6 +123,9 @@ func (r *Restore) Run(ctx context.Context, logClient *client.Client) (Result, er
 func (r *Restore) restoreGroup(ctx context.Context, t *task, name string) error {
 	saved := findCopy(r.generation, name)
 	failureIndex := slices.IndexFunc(r.generation.Failures, func(failure *backuppb.Failure) bool { return failure.Group == name })
+	if saved == nil && failureIndex < 0 {
+		saved = findDisplacedCopy(r.generation, name)
+	}
 	switch {
 	case saved == nil && failureIndex >= 0:
 		return fmt.Errorf("it has no copy in generation %d: %s", r.generation.Number, r.generation.Failures[failureIndex].Cause)

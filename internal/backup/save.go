@@ -49,6 +49,8 @@ type saveRun struct {
 	canListKeys bool
 	// metaGeneration is a lower bound of the meta group's generation when the groups are opened.
 	metaGeneration uint64
+	// catalogToken is as in backuppb.LogIdentity.
+	catalogToken uint64
 	// getStaleRoutes calls fetchStaleRoutes once.
 	getStaleRoutes func() map[uint64]*api.Route
 
@@ -57,6 +59,8 @@ type saveRun struct {
 	copies map[string]*backuppb.GroupCopy
 	// missingNames holds the selected groups that the cluster does not have.
 	missingNames []string
+	// unconfirmedNames is true for the groups whose previous copy is unconfirmed.
+	unconfirmedNames map[string]bool
 	// uncountedNames holds the saved groups whose replica count no catalog has supplied.
 	uncountedNames []string
 	result         Result
@@ -85,7 +89,7 @@ func (d *Directory) Save(ctx context.Context, logClient *client.Client, options 
 	r := &saveRun{
 		directory: d, client: logClient, options: options, canListKeys: node.ClusterVersion >= pb.ClusterVersion2,
 		generation: &backuppb.Generation{Number: 1, ClusterId: node.ClusterId, TimeUnixMs: time.Now().UnixMilli()},
-		copies:     map[string]*backuppb.GroupCopy{},
+		copies:     map[string]*backuppb.GroupCopy{}, unconfirmedNames: map[string]bool{},
 	}
 	r.getStaleRoutes = sync.OnceValue(func() map[uint64]*api.Route { return r.fetchStaleRoutes(ctx) })
 	if err := r.loadPreviousGeneration(); err != nil {
@@ -160,7 +164,7 @@ func (r *saveRun) saveGroup(ctx context.Context, t *task, name string) error {
 	defer r.mutex.Unlock()
 	switch {
 	case err == nil:
-		r.copies[name] = saved
+		r.copies[name], r.unconfirmedNames[name] = saved, s.isUnconfirmed
 		r.result.Groups = append(r.result.Groups, summarizeCopy(saved))
 	case api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND && s.group != nil:
 		return fmt.Errorf("the catalog lists it, but its replicas answer: %w", err)
@@ -189,7 +193,11 @@ func (r *saveRun) commitGeneration(listError error, failures GroupErrors) error 
 	for _, name := range slices.Sorted(maps.Keys(failures)) {
 		generation.Failures = append(generation.Failures, &backuppb.Failure{Group: name, Cause: formatCause(failures[name])})
 	}
-	if err := r.directory.writeGeneration(generation); err != nil {
+	err := r.keepUnconfirmedCopies()
+	if err == nil {
+		err = r.directory.writeGeneration(generation)
+	}
+	if err != nil {
 		r.result.Groups = nil
 		return errors.Join(fmt.Errorf("commit generation %d: %w", generation.Number, err), cause)
 	}

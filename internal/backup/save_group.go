@@ -43,6 +43,8 @@ type groupSaver struct {
 	route *api.Route
 	// checkedGroupID is the group that loadPreviousCopy last accepted.
 	checkedGroupID uint64
+	// isUnconfirmed means that loadPreviousCopy found continuationUnconfirmed.
+	isUnconfirmed bool
 	// lastKeyPage describes the group's identity and recoveries.
 	lastKeyPage *api.ListKeysResponse
 	// reusable holds segments of this very log, from the previous copy or the previous attempt.
@@ -151,7 +153,7 @@ func (s *groupSaver) saveKeys(ctx context.Context, saved *backuppb.GroupCopy, pa
 		if saved.Status, saved.OriginalGroupId = page.Status, page.OriginalGroupId; saved.Status != nil {
 			// A node of an earlier release returns the former name of a displaced group.
 			s.lastKeyPage, saved.Status.Group = page, s.group.Name()
-			saveIdentity(page)
+			saveIdentity(page, s.catalogToken)
 			break
 		}
 		if page, err = s.group.ListKeys(ctx, afterSequence); err != nil {
@@ -202,7 +204,7 @@ func (s *groupSaver) loadPreviousCopy(ctx context.Context, saved *backuppb.Group
 		// The deletion of this group will not be that of the saved one.
 		return errors.Join(err, s.directory.writeLossMarker(status.Group))
 	}
-	s.checkedGroupID = status.GroupId
+	s.checkedGroupID, s.isUnconfirmed = status.GroupId, relation == continuationUnconfirmed
 	return nil
 }
 

@@ -35,12 +35,15 @@ func (r *saveRun) saveSettings(ctx context.Context, listError error) {
 }
 
 func (r *saveRun) fetchSettings(ctx context.Context) (*backuppb.ClusterSettings, error) {
-	cluster, err := r.client.GetClusterStatus(ctx)
+	cluster, err := r.client.GetClusterStatusWithHistory(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if cluster.ClusterVersion >= pb.ClusterVersion4 {
 		r.metaGeneration = cluster.MetaGeneration
+	}
+	if ranges := cluster.GroupIdHistory.GetRanges(); len(ranges) > 0 {
+		r.catalogToken = ranges[len(ranges)-1].IssuerToken
 	}
 	var revoked *api.RevokedCertificates
 	if cluster.ClusterVersion >= pb.ClusterVersion2 {

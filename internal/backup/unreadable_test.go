@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"os"
 	"syscall"
 	"testing"
 
@@ -41,9 +42,7 @@ func TestUnreadableManifestIsNotTakenForDamaged(t *testing.T) {
 	// The step that the error names ends a lasting failure.
 	clone := f.cloneDirectory()
 	clone.fs = unreadableFS{vfs.Default, clone.getManifestPath(2)}
-	number := uint64(2)
-	_, err = clone.Prune(t.Context(), PrunePolicy{Generation: &number})
-	require.NoError(t, err)
+	require.NoError(t, os.Remove(clone.getManifestPath(2)))
 	clone.saveGroups("hourly")
 
 	f.fs = vfs.Default
@@ -62,4 +61,59 @@ func TestUnreadableSegmentDoesNotSkipTheComparison(t *testing.T) {
 	require.ErrorContains(t, err, "cannot compare")
 	f.fs = vfs.Default
 	f.saveGroups("g")
+}
+
+func TestPruneChecksTheLastCopiesOfAnUnreadableGeneration(t *testing.T) {
+	cases := map[string]func(fixture){}
+	for kind, breakManifest := range map[string]func(fixture, uint64){
+		"damaged":    func(f fixture, number uint64) { f.flipLastBit(f.getManifestPath(number)) },
+		"unreadable": func(f fixture, number uint64) { f.fs = unreadableFS{vfs.Default, f.getManifestPath(number)} },
+	} {
+		cases[kind+" latest manifest"] = func(f fixture) {
+			f.saveDisjointGenerations(kind + "-latest")
+			breakManifest(f, 2)
+			f.requireRefusedPrune(PrunePolicy{Generation: new(uint64(2))}, "may be the latest complete one")
+		}
+		cases[kind+" manifest of the only intact copy"] = func(f fixture) {
+			f.flipLastBit(f.saveDisjointGenerations(kind + "-intact")[1])
+			breakManifest(f, 1)
+			f.requireRefusedPrune(PrunePolicy{Generation: new(uint64(1))}, "cannot be restored")
+			f.requireRefusedPrune(PrunePolicy{KeepLast: 1}, "cannot be restored")
+		}
+	}
+	cases["unreadable payload of the only intact copy"] = func(f fixture) {
+		paths := f.saveDisjointGenerations("payload")
+		f.flipLastBit(paths[1])
+		f.fs = unreadableFS{vfs.Default, paths[0]}
+		f.requireRefusedPrune(PrunePolicy{Generation: new(uint64(1))}, "cannot be restored")
+	}
+	cases["partial generation with the only copy"] = func(f fixture) {
+		f.saveDisjointGenerations("complete")
+		f.appendRecords(f.createGroup("new"), 1, 10)
+		_, err := f.trySave("new", "unknown")
+		require.ErrorContains(f, err, "generation 3 is partial")
+		f.requireRefusedPrune(PrunePolicy{Generation: new(uint64(3))}, "the only copy of group new")
+		_, err = f.Prune(f.Context(), PrunePolicy{Generation: new(uint64(3)), AcceptReplaced: true})
+		require.NoError(f, err)
+	}
+	runCases(t, cases)
+}
+
+// saveDisjointGenerations saves two generations of a new group, and returns the path of the only payload of each.
+func (f fixture) saveDisjointGenerations(name string) (paths []string) {
+	group := f.createGroup(name)
+	for offset := range uint64(2) {
+		f.appendRecords(group, 1, payloadBytes)
+		f.truncateGroup(group, offset)
+		f.saveGroups(name)
+		paths = append(paths, getPayloadPath(f.getDataPath(group.ID()), f.readRecords(group)[0]))
+	}
+	return paths
+}
+
+func (f fixture) requireRefusedPrune(policy PrunePolicy, message string) {
+	f.countWrittenBytes(func() {
+		_, err := f.Prune(f.Context(), policy)
+		require.ErrorContains(f, err, message)
+	})
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -116,11 +117,16 @@ func newGenerationPruneCommand(options *globalOptions) *cobra.Command {
 			if policy.DryRun {
 				verb = "would remove"
 			}
-			return options.printResult(command, result, "%s generations %v: %d files, %s", verb, result.Generations, result.FileCount, formatSize(result.SizeBytes))
+			note := ""
+			if numbers := result.UnconfirmedGenerations; len(numbers) > 0 {
+				note = fmt.Sprintf("; generations %v keep their unconfirmed copies, which --accept-replaced removes", numbers)
+			}
+			return options.printResult(command, result, "%s generations %v: %d files, %s%s", verb, result.Generations, result.FileCount, formatSize(result.SizeBytes), note)
 		})
 	flags := command.Flags()
 	flags.IntVar(&policy.KeepLast, "keep-last", 0, "keep this many complete generations, and the partial ones after the oldest of them")
 	flags.DurationVar(&policy.KeepWithin, "keep-within", 0, "keep the generations that are at most this much older than the latest complete one")
+	flags.BoolVar(&policy.AcceptReplaced, "accept-replaced", false, "also remove the last copies of records whose truncation or deletion is unconfirmed")
 	flags.BoolVar(&policy.DryRun, "dry-run", false, "only show what would be removed")
 	return command
 }

@@ -147,7 +147,7 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 	}
 	// A recovery can start one report before this node learns that the version is active.
 	if c.cluster.GetRequiredVersion() >= pb.ClusterVersion4 {
-		checkpoint.State.AddKeptLog(c.describeKeptLog(result.Report))
+		checkpoint.State.AddKeptLog(c.describeKeptLog(result.Report, result.RestoreID))
 		checkpoint.State.RetentionSuspensionIndex = c.log.GetLast().Index
 	}
 	// The loss of the first records looks like a truncation, so the group disowns its origin, whose backup may hold them (I13).
@@ -182,10 +182,10 @@ func (c *cloner) startReplica(result logmerge.Result) error {
 	return err
 }
 
-func (c *cloner) describeKeptLog(report *api.RecoverGroupResponse) *api.KeptLog {
+func (c *cloner) describeKeptLog(report *api.RecoverGroupResponse, restoreID []byte) *api.KeptLog {
 	kept := &api.KeptLog{
 		GroupId: c.request.SourceGroupId, IssuerToken: c.source.Group.GetIssuerToken(), BeforeOffset: report.FindFirstPlaceholder(),
-		LastTerm: c.source.LastTerm, CommittedOffset: report.CommittedOffset, EndOffsetsByTerm: c.endOffsetsByTerm,
+		LastTerm: c.source.LastTerm, CommittedOffset: report.CommittedOffset, EndOffsetsByTerm: c.endOffsetsByTerm, RestoreId: restoreID,
 	}
 	if unverified := report.UnverifiedOffsets; unverified.GetFirstOffset() < unverified.GetNextOffset() {
 		kept.BeforeOffset = min(kept.BeforeOffset, unverified.FirstOffset)

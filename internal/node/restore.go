@@ -39,7 +39,7 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 		})
 	}
 	if err == nil && sizeBytes < keyPageBytes {
-		page.OriginalGroupId, page.KeptLogs = view.OriginalGroupID, view.KeptLogs
+		page.OriginalGroupId, page.KeptLogs, page.LeaderHistory = view.OriginalGroupID, view.KeptLogs, view.LeaderHistory
 		if token := view.Descriptor.IssuerToken; token != 0 || n.GetClusterVersion() >= pb.ClusterVersion4 {
 			page.IssuerToken, page.LastRecordTerm = &token, n.findLastRecordTerm(ctx, view)
 		}

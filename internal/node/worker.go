@@ -69,6 +69,7 @@ func newWorker(n *Node) *worker {
 		StoreID: n.storeID, Store: n.store, Host: workerHost{w}, Logger: n.config.Logger, Confirmations: n.confirmation.getPeerConfirmations(),
 		MaxProducerBytes: n.config.Memory.GetShareBytes(memory.Producers) / int64(n.config.WorkerCount),
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		LeaderTokenSeed:  rand.Uint64(),
 	})
 	return w
 }

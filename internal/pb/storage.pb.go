@@ -1062,8 +1062,10 @@ type Entry struct {
 	TimeUncertaintyMs int64 `protobuf:"varint,5,opt,name=time_uncertainty_ms,json=timeUncertaintyMs,proto3" json:"time_uncertainty_ms,omitempty"`
 	// Set if a restore appended the batches: their original time. It does not move the group's clock.
 	RestoredTimeUnixMs *int64 `protobuf:"varint,6,opt,name=restored_time_unix_ms,json=restoredTimeUnixMs,proto3,oneof" json:"restored_time_unix_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Starts a range of sidelog.v1.LeaderHistory. From cluster version 4 on, it is set in a term's first entry that issues offsets.
+	LeaderToken   uint32 `protobuf:"fixed32,12,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -1134,6 +1136,13 @@ func (x *Entry) GetTimeUncertaintyMs() int64 {
 func (x *Entry) GetRestoredTimeUnixMs() int64 {
 	if x != nil && x.RestoredTimeUnixMs != nil {
 		return *x.RestoredTimeUnixMs
+	}
+	return 0
+}
+
+func (x *Entry) GetLeaderToken() uint32 {
+	if x != nil {
+		return x.LeaderToken
 	}
 	return 0
 }
@@ -1576,6 +1585,8 @@ type GroupState struct {
 	// The last index that a recovery has copied, until a later entry sets the retention; otherwise 0. It needs cluster version 4.
 	// Meanwhile the retention truncates nothing, because a lost command may have replaced it, or set a cursor (I13).
 	RetentionSuspensionIndex uint64 `protobuf:"varint,70,opt,name=retention_suspension_index,json=retentionSuspensionIndex,proto3" json:"retention_suspension_index,omitempty"`
+	// Absent before the first Entry.leader_token.
+	LeaderHistory *api.LeaderHistory `protobuf:"bytes,83,opt,name=leader_history,json=leaderHistory,proto3" json:"leader_history,omitempty"`
 	// The only KeptLog of a state without kept_logs. They are read, and no longer written.
 	ReplacedGroupId     uint64 `protobuf:"varint,44,opt,name=replaced_group_id,json=replacedGroupId,proto3" json:"replaced_group_id,omitempty"`
 	KeptBeforeOffset    uint64 `protobuf:"varint,45,opt,name=kept_before_offset,json=keptBeforeOffset,proto3" json:"kept_before_offset,omitempty"`
@@ -1781,6 +1792,13 @@ func (x *GroupState) GetRetentionSuspensionIndex() uint64 {
 		return x.RetentionSuspensionIndex
 	}
 	return 0
+}
+
+func (x *GroupState) GetLeaderHistory() *api.LeaderHistory {
+	if x != nil {
+		return x.LeaderHistory
+	}
+	return nil
 }
 
 func (x *GroupState) GetReplacedGroupId() uint64 {
@@ -2921,7 +2939,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0esetting_change\x18\x14 \x01(\v2\x1f.sidelog.internal.SettingChangeR\rsettingChange\x12&\n" +
 	"\ffence_offset\x18\x15 \x01(\x04H\x01R\vfenceOffset\x88\x01\x01B\x06\n" +
 	"\x04kindB\x0f\n" +
-	"\r_fence_offset\"\xc9\x02\n" +
+	"\r_fence_offset\"\xec\x02\n" +
 	"\x05Entry\x124\n" +
 	"\apayload\x18\x01 \x01(\v2\x1a.sidelog.internal.ManifestR\apayload\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -2929,7 +2947,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\abatches\x18\x03 \x03(\v2\x17.sidelog.internal.BatchR\abatches\x123\n" +
 	"\acommand\x18\x04 \x01(\v2\x19.sidelog.internal.CommandR\acommand\x12.\n" +
 	"\x13time_uncertainty_ms\x18\x05 \x01(\x03R\x11timeUncertaintyMs\x126\n" +
-	"\x15restored_time_unix_ms\x18\x06 \x01(\x03H\x00R\x12restoredTimeUnixMs\x88\x01\x01B\x18\n" +
+	"\x15restored_time_unix_ms\x18\x06 \x01(\x03H\x00R\x12restoredTimeUnixMs\x88\x01\x01\x12!\n" +
+	"\fleader_token\x18\f \x01(\aR\vleaderTokenB\x18\n" +
 	"\x16_restored_time_unix_ms\"\xbf\x01\n" +
 	"\bPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
@@ -2967,7 +2986,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12 \n" +
 	"\ftime_unix_ms\x18\x05 \x01(\x03R\n" +
 	"timeUnixMs\x128\n" +
-	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xe2\t\n" +
+	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xa4\n" +
+	"\n" +
 	"\n" +
 	"GroupState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12!\n" +
@@ -2997,7 +3017,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\ffence_offset\x18* \x01(\x04H\x00R\vfenceOffset\x88\x01\x01\x120\n" +
 	"\x14min_deletion_version\x18+ \x01(\x04R\x12minDeletionVersion\x120\n" +
 	"\tkept_logs\x18< \x03(\v2\x13.sidelog.v1.KeptLogR\bkeptLogs\x12<\n" +
-	"\x1aretention_suspension_index\x18F \x01(\x04R\x18retentionSuspensionIndex\x12*\n" +
+	"\x1aretention_suspension_index\x18F \x01(\x04R\x18retentionSuspensionIndex\x12@\n" +
+	"\x0eleader_history\x18S \x01(\v2\x19.sidelog.v1.LeaderHistoryR\rleaderHistory\x12*\n" +
 	"\x11replaced_group_id\x18, \x01(\x04R\x0freplacedGroupId\x12,\n" +
 	"\x12kept_before_offset\x18- \x01(\x04R\x10keptBeforeOffset\x12\x1b\n" +
 	"\tkept_term\x18. \x01(\x04R\bkeptTerm\x122\n" +
@@ -3173,6 +3194,7 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*api.Retention)(nil),      // 34: sidelog.v1.Retention
 	(*api.Snapshot)(nil),       // 35: sidelog.v1.Snapshot
 	(*api.KeptLog)(nil),        // 36: sidelog.v1.KeptLog
+	(*api.LeaderHistory)(nil),  // 37: sidelog.v1.LeaderHistory
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
 	2,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
@@ -3204,30 +3226,31 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	31, // 26: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
 	18, // 27: sidelog.internal.GroupState.setting_changes:type_name -> sidelog.internal.SettingChange
 	36, // 28: sidelog.internal.GroupState.kept_logs:type_name -> sidelog.v1.KeptLog
-	17, // 29: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
-	3,  // 30: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
-	3,  // 31: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
-	12, // 32: sidelog.internal.Checkpoint.applied:type_name -> sidelog.internal.Position
-	15, // 33: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	29, // 34: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
-	30, // 35: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
-	12, // 36: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
-	3,  // 37: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
-	17, // 38: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
-	21, // 39: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
-	3,  // 40: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
-	21, // 41: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
-	16, // 42: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
-	17, // 43: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
-	3,  // 44: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	26, // 45: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
-	0,  // 46: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
-	28, // 47: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	37, // 29: sidelog.internal.GroupState.leader_history:type_name -> sidelog.v1.LeaderHistory
+	17, // 30: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
+	3,  // 31: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
+	3,  // 32: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
+	12, // 33: sidelog.internal.Checkpoint.applied:type_name -> sidelog.internal.Position
+	15, // 34: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
+	29, // 35: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	30, // 36: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	12, // 37: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
+	3,  // 38: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
+	17, // 39: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
+	21, // 40: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
+	3,  // 41: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
+	21, // 42: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
+	16, // 43: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
+	17, // 44: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
+	3,  // 45: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	26, // 46: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
+	0,  // 47: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
+	28, // 48: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }

@@ -408,6 +408,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.TimeUnixMs = m.TimeUnixMs
 	r.Command = m.Command.CloneVT()
 	r.TimeUncertaintyMs = m.TimeUncertaintyMs
+	r.LeaderToken = m.LeaderToken
 	if rhs := m.Batches; rhs != nil {
 		tmpContainer := make([]*Batch, len(rhs))
 		for k, v := range rhs {
@@ -639,6 +640,13 @@ func (m *GroupState) CloneVT() *GroupState {
 			}
 		}
 		r.KeptLogs = tmpContainer
+	}
+	if rhs := m.LeaderHistory; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.LeaderHistory }); ok {
+			r.LeaderHistory = vtpb.CloneVT()
+		} else {
+			r.LeaderHistory = proto.Clone(rhs).(*api.LeaderHistory)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1598,6 +1606,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if p, q := this.RestoredTimeUnixMs, that.RestoredTimeUnixMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.LeaderToken != that.LeaderToken {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1972,6 +1983,13 @@ func (this *GroupState) EqualVT(that *GroupState) bool {
 		}
 	}
 	if this.RetentionSuspensionIndex != that.RetentionSuspensionIndex {
+		return false
+	}
+	if equal, ok := interface{}(this.LeaderHistory).(interface{ EqualVT(*api.LeaderHistory) bool }); ok {
+		if !equal.EqualVT(that.LeaderHistory) {
+			return false
+		}
+	} else if !proto.Equal(this.LeaderHistory, that.LeaderHistory) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3425,6 +3443,12 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeaderToken != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.LeaderToken))
+		i--
+		dAtA[i] = 0x65
+	}
 	if m.RestoredTimeUnixMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RestoredTimeUnixMs))
 		i--
@@ -3819,6 +3843,30 @@ func (m *GroupState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaderHistory != nil {
+		if vtmsg, ok := interface{}(m.LeaderHistory).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.LeaderHistory)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.RetentionSuspensionIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionSuspensionIndex))
@@ -5491,6 +5539,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.RestoredTimeUnixMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RestoredTimeUnixMs))
 	}
+	if m.LeaderToken != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5767,6 +5818,16 @@ func (m *GroupState) SizeVT() (n int) {
 	}
 	if m.RetentionSuspensionIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionSuspensionIndex))
+	}
+	if m.LeaderHistory != nil {
+		if size, ok := interface{}(m.LeaderHistory).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.LeaderHistory)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8312,6 +8373,16 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RestoredTimeUnixMs = &v
+		case 12:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderToken", wireType)
+			}
+			m.LeaderToken = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaderToken = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9842,6 +9913,50 @@ func (m *GroupState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 83:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LeaderHistory == nil {
+				m.LeaderHistory = &api.LeaderHistory{}
+			}
+			if unmarshal, ok := interface{}(m.LeaderHistory).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.LeaderHistory); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14356,6 +14471,16 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RestoredTimeUnixMs = &v
+		case 12:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderToken", wireType)
+			}
+			m.LeaderToken = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaderToken = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15886,6 +16011,50 @@ func (m *GroupState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 83:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderHistory", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LeaderHistory == nil {
+				m.LeaderHistory = &api.LeaderHistory{}
+			}
+			if unmarshal, ok := interface{}(m.LeaderHistory).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.LeaderHistory); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -113,6 +113,9 @@ func (r *replica) applyEntry(entry *logstore.Entry) {
 	}
 	if entry.Index > r.state.Index {
 		r.state.Index = entry.Index
+		if token := entry.Body.LeaderToken; token != 0 {
+			applyLeaderToken(r.state, token)
+		}
 		for _, batch := range entry.Body.Batches {
 			r.storeKeys(applyBatch(r.state, batch, entry.Index, entry.Term, getEntryTime(&entry.Body)))
 		}

@@ -24,6 +24,8 @@ type leaderState struct {
 	// tailKeys holds the key records of the entries that are proposed but not applied.
 	tailKeys  map[logstore.KeyHash]*pb.KeyRecord
 	lastIndex uint64
+	// hasIssuedToken means that an entry of this term has a leader_token.
+	hasIssuedToken bool
 	// tickedIndex is the log's last index at the last tick.
 	tickedIndex uint64
 	// queue holds the proposals that are not sequenced yet.

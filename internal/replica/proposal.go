@@ -137,6 +137,7 @@ func (s *sequencer) proposeEntry() {
 		return
 	}
 	s.entry.TimeUnixMs, s.entry.TimeUncertaintyMs = s.now.unixMs, s.now.uncertaintyMs
+	s.entry.LeaderToken = s.issueLeaderToken()
 	s.recordProposed(s.raft.Propose(&s.entry))
 	clear(s.entry.Batches)
 	s.entry.Payload, s.entry.Batches, s.entry.Command, s.entryBytes = nil, s.entry.Batches[:0], nil, 0

@@ -20,6 +20,8 @@ type Config struct {
 	Host    Host
 	Random  *rand.Rand
 	Logger  *slog.Logger
+	// LeaderTokenSeed must differ between any two starts of a node, even from one disk image.
+	LeaderTokenSeed uint64
 	// MaxProducerBytes is the budget of the producer tables. 0 means none.
 	MaxProducerBytes int64
 	// Confirmations is nil unless the store may have lost writes (I7).

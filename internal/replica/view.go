@@ -44,6 +44,7 @@ type View struct {
 	// These are as in api.ListKeysResponse.
 	OriginalGroupID uint64
 	KeptLogs        []*api.KeptLog
+	LeaderHistory   *api.LeaderHistory
 	// TimeUnixMs is the time of the latest append.
 	TimeUnixMs int64
 	// Now is the current time, as far as a majority of the voters agrees on it (I9).
@@ -59,7 +60,7 @@ func (r *replica) makeView() *View {
 		IsStateOutdated: r.leader == nil && state.FirstOffset < r.log.GetFirstOffset(), Size: size, UncommittedSize: uncommittedSize,
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot, Restore: state.Restore,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil, OriginalGroupID: state.OriginalGroupId,
-		KeptLogs: state.ListKeptLogs(), StateNextOffset: state.NextOffset, IsRetentionSuspended: r.isRetentionSuspended(),
+		KeptLogs: state.ListKeptLogs(), StateNextOffset: state.NextOffset, IsRetentionSuspended: r.isRetentionSuspended(), LeaderHistory: state.LeaderHistory,
 		SettingVersion: ComputeVersionBase(r.log.GroupID()) + getSettingVersion(state),
 		KeyCount:       state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.members.computeTimeBounds(r.set.Host), Recent: r.set.recent.findEntries(r),
 	}

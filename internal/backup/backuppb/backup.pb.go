@@ -329,13 +329,18 @@ func (x *GroupCopy) GetMetaGeneration() uint64 {
 	return 0
 }
 
-// LogIdentity tells the saved log from another with its group ID. The fields are as in sidelog.v1.ListKeysResponse.
+// LogIdentity tells the saved log from another with its group ID.
 type LogIdentity struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	IssuerToken    uint64                 `protobuf:"fixed64,1,opt,name=issuer_token,json=issuerToken,proto3" json:"issuer_token,omitempty"`
-	LastRecordTerm uint64                 `protobuf:"varint,2,opt,name=last_record_term,json=lastRecordTerm,proto3" json:"last_record_term,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These two are as in sidelog.v1.ListKeysResponse.
+	IssuerToken    uint64 `protobuf:"fixed64,1,opt,name=issuer_token,json=issuerToken,proto3" json:"issuer_token,omitempty"`
+	LastRecordTerm uint64 `protobuf:"varint,2,opt,name=last_record_term,json=lastRecordTerm,proto3" json:"last_record_term,omitempty"`
+	// The token of the last offset in sidelog.v1.LeaderHistory, or 0.
+	LeaderToken uint32 `protobuf:"fixed32,3,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
+	// If issuer_token is 0: that of the latest sidelog.v1.GroupIDRange of the catalog that held the group, or 0.
+	CatalogToken  uint64 `protobuf:"fixed64,4,opt,name=catalog_token,json=catalogToken,proto3" json:"catalog_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogIdentity) Reset() {
@@ -378,6 +383,20 @@ func (x *LogIdentity) GetIssuerToken() uint64 {
 func (x *LogIdentity) GetLastRecordTerm() uint64 {
 	if x != nil {
 		return x.LastRecordTerm
+	}
+	return 0
+}
+
+func (x *LogIdentity) GetLeaderToken() uint32 {
+	if x != nil {
+		return x.LeaderToken
+	}
+	return 0
+}
+
+func (x *LogIdentity) GetCatalogToken() uint64 {
+	if x != nil {
+		return x.CatalogToken
 	}
 	return 0
 }
@@ -485,10 +504,12 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
 	"lacks_keys\x18\x05 \x01(\bR\tlacksKeys\x12*\n" +
 	"\x11original_group_id\x18\x06 \x01(\x04R\x0foriginalGroupId\x12'\n" +
-	"\x0fmeta_generation\x18\a \x01(\x04R\x0emetaGeneration\"Z\n" +
+	"\x0fmeta_generation\x18\a \x01(\x04R\x0emetaGeneration\"\xa2\x01\n" +
 	"\vLogIdentity\x12!\n" +
 	"\fissuer_token\x18\x01 \x01(\x06R\vissuerToken\x12(\n" +
-	"\x10last_record_term\x18\x02 \x01(\x04R\x0elastRecordTerm\"\x84\x01\n" +
+	"\x10last_record_term\x18\x02 \x01(\x04R\x0elastRecordTerm\x12!\n" +
+	"\fleader_token\x18\x03 \x01(\aR\vleaderToken\x12#\n" +
+	"\rcatalog_token\x18\x04 \x01(\x06R\fcatalogToken\"\x84\x01\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12!\n" +
 	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\x12\x1f\n" +

@@ -161,6 +161,8 @@ func (m *LogIdentity) CloneVT() *LogIdentity {
 	r := new(LogIdentity)
 	r.IssuerToken = m.IssuerToken
 	r.LastRecordTerm = m.LastRecordTerm
+	r.LeaderToken = m.LeaderToken
+	r.CatalogToken = m.CatalogToken
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -400,6 +402,12 @@ func (this *LogIdentity) EqualVT(that *LogIdentity) bool {
 		return false
 	}
 	if this.LastRecordTerm != that.LastRecordTerm {
+		return false
+	}
+	if this.LeaderToken != that.LeaderToken {
+		return false
+	}
+	if this.CatalogToken != that.CatalogToken {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -785,6 +793,18 @@ func (m *LogIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CatalogToken != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CatalogToken))
+		i--
+		dAtA[i] = 0x21
+	}
+	if m.LeaderToken != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.LeaderToken))
+		i--
+		dAtA[i] = 0x1d
+	}
 	if m.LastRecordTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRecordTerm))
 		i--
@@ -997,6 +1017,12 @@ func (m *LogIdentity) SizeVT() (n int) {
 	}
 	if m.LastRecordTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRecordTerm))
+	}
+	if m.LeaderToken != 0 {
+		n += 5
+	}
+	if m.CatalogToken != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1795,6 +1821,26 @@ func (m *LogIdentity) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderToken", wireType)
+			}
+			m.LeaderToken = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaderToken = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogToken", wireType)
+			}
+			m.CatalogToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CatalogToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2736,6 +2782,26 @@ func (m *LogIdentity) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderToken", wireType)
+			}
+			m.LeaderToken = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeaderToken = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CatalogToken", wireType)
+			}
+			m.CatalogToken = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CatalogToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -30,6 +30,8 @@ type Result struct {
 	FirstOffset uint64
 	// Report has the offsets and the losses.
 	Report *api.RecoverGroupResponse
+	// RestoreID is as in api.KeptLog.
+	RestoreID []byte
 }
 
 type merger struct {
@@ -71,6 +73,7 @@ func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRe
 	}
 	// Index 1 is the base of a new group.
 	m.State, m.Report = cmp.Or(log.State.CloneVT(), &pb.GroupState{Index: 1}), &api.RecoverGroupResponse{}
+	m.RestoreID = m.State.Restore.GetId()
 	hasConflict, err := s.findOffsetConflict(ctx, log)
 	if err != nil {
 		return Result{}, err
@@ -218,6 +221,7 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 	}
 	if entry.Body.Command.GetRestore() != nil {
 		body := entry.Body.CloneVT()
+		m.RestoreID = body.Command.GetRestore().Status.GetId()
 		m.fitRestoreStep(body.Command.GetRestore())
 		return m.appendBody(entry.Position, body)
 	}

@@ -25,7 +25,7 @@ var backupMutations = []mutation{
 	},
 	{
 		"prune-restorability-check", "backup/prune_check.go",
-		[]edit{{"if len(p.removed) == 0 {", "if true {"}},
+		[]edit{{"if len(p.result.Generations)+len(p.reduced) == 0 {", "if true {"}},
 		test{"backup", "TestPruneKeepsTheLastRestorableGeneration"},
 	},
 	{

@@ -1,0 +1,211 @@
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/backup"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+)
+
+var backupSeedCount = flag.Uint64("backup.seeds", 2, "histories that TestBackupModel runs")
+
+// modelLog is a group or a saved copy of it. Each record's content is unique.
+type modelLog struct {
+	// incarnation changes with each creation and restore, and not with a recovery.
+	incarnation int
+	firstOffset int
+	// records is indexed by offset, and is never modified.
+	records []string
+}
+
+// backupModel runs a random history on a cluster, and tracks what its backup directory must hold.
+type backupModel struct {
+	shell
+	cluster   *devcluster.Cluster
+	verifier  shell
+	path      string
+	directory *backup.Directory
+	random    *rand.Rand
+	sequence  int
+	// groups is the cluster's state, image that of the nodes' saved directories, and copies that of latestGeneration.
+	groups, image, copies map[string]modelLog
+	latestGeneration      uint64
+	isRecoveredAfterImage bool
+	// requiredRecords maps each saved record that was neither truncated nor deleted to the incarnation that it was saved from.
+	requiredRecords map[string]int
+	// refusableNames holds the groups that may not continue their copy.
+	refusableNames map[string]bool
+}
+
+// TestBackupModel checks that only --accept-replaced removes the last copy of a record that was
+// neither truncated nor deleted, and that only a re-creation or a rollback makes a backup fail.
+func TestBackupModel(t *testing.T) {
+	t.Parallel()
+	for seed := range *backupSeedCount {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			sh, cluster := startCluster(t, devcluster.Config{})
+			verifier, _ := startCluster(t, devcluster.Config{})
+			path := t.TempDir()
+			directory, err := backup.NewDirectory(vfs.Default, path)
+			require.NoError(t, err)
+			m := &backupModel{
+				shell: sh, cluster: cluster, verifier: verifier, path: path, directory: directory,
+				random: rand.New(rand.NewPCG(seed, 0)), groups: map[string]modelLog{}, copies: map[string]modelLog{},
+				requiredRecords: map[string]int{}, refusableNames: map[string]bool{},
+			}
+			sh.run("group", "create", "unchanged") // Each run therefore adds a generation.
+			events := slices.Insert([]func(){m.saveImage, m.rollBackNodes}, m.random.IntN(3), m.recoverCluster)
+			for _, runEvent := range append(events, m.saveGeneration) {
+				for range 30 {
+					m.runStep()
+				}
+				runEvent()
+			}
+		})
+	}
+}
+
+func (m *backupModel) runStep() {
+	name := fmt.Sprint("g", m.random.IntN(3))
+	group, exists := m.groups[name]
+	saved, isSaved := m.copies[name]
+	m.sequence++
+	switch choice := m.random.IntN(20); {
+	case choice < 3:
+		m.saveGeneration()
+		return
+	case !exists && isSaved && choice < 13:
+		require.ElementsMatch(m.t, saved.records[saved.firstOffset:], m.restoreCopy(m.shell, m.latestGeneration, name, name))
+		group = modelLog{m.sequence, saved.firstOffset, saved.records}
+	case !exists:
+		m.run("group", "create", name)
+		group, m.refusableNames[name] = modelLog{incarnation: m.sequence}, m.refusableNames[name] || len(saved.records) > 0
+	case choice < 13:
+		record := fmt.Sprint("record-", m.sequence)
+		m.withInput(record).run("append", name)
+		group.records = append(slices.Clip(group.records), record)
+	case choice < 18:
+		group.firstOffset = max(group.firstOffset, len(group.records)-m.random.IntN(3)/2)
+		m.run("truncate", name, "--before", fmt.Sprint(group.firstOffset))
+		m.releaseRecords(group.records[:group.firstOffset])
+	default:
+		m.t.Logf("delete %s", name)
+		m.run("group", "delete", name)
+		m.releaseRecords(group.records)
+		maps.DeleteFunc(m.requiredRecords, func(_ string, incarnation int) bool { return incarnation == group.incarnation })
+		delete(m.groups, name)
+		return
+	}
+	m.t.Logf("%s is %+v", name, group)
+	m.groups[name] = group
+}
+
+func (m *backupModel) releaseRecords(records []string) {
+	for _, record := range records {
+		delete(m.requiredRecords, record)
+	}
+}
+
+// restoreCopy returns the records of the restored group.
+func (m *backupModel) restoreCopy(target shell, number uint64, name, newName string) []string {
+	target.run("restore", m.path, name, "--generation", fmt.Sprint(number), "--as", newName)
+	return strings.Fields(target.run("read", newName))
+}
+
+func (m *backupModel) saveGeneration() {
+	acceptsReplaced := m.random.IntN(8) == 0
+	logClient := devtest.NewClient(m.t, client.Config{Addresses: m.addresses})
+	result, err := m.directory.Save(m.t.Context(), logClient, backup.SaveOptions{AcceptReplaced: acceptsReplaced, Timeout: waitTimeout})
+	m.t.Logf("generation %d, AcceptReplaced %t: %v, %v", result.Generation, acceptsReplaced, result.Warnings, err)
+	require.Equal(m.t, m.latestGeneration+1, result.Generation)
+	m.latestGeneration = result.Generation
+	failures, isGroupError := errors.AsType[backup.GroupErrors](err)
+	require.True(m.t, err == nil || isGroupError, err)
+	copies := maps.Clone(m.groups)
+	for name, failure := range failures {
+		require.True(m.t, m.refusableNames[name] && !acceptsReplaced, "group %s was refused: %v", name, failure)
+		copies[name] = m.copies[name]
+	}
+	m.copies = copies
+	maps.DeleteFunc(m.refusableNames, func(name string, _ bool) bool { return failures[name] == nil })
+	if acceptsReplaced {
+		clear(m.requiredRecords)
+	}
+	for _, summary := range result.Groups {
+		group := m.groups[summary.Group]
+		for _, record := range group.records[group.firstOffset:] {
+			m.requiredRecords[record] = group.incarnation
+		}
+	}
+	_, err = m.directory.Prune(m.t.Context(), backup.PrunePolicy{KeepLast: 1})
+	require.NoError(m.t, err)
+	require.Subset(m.t, m.listRestorableRecords(), slices.Sorted(maps.Keys(m.requiredRecords)))
+}
+
+// listRestorableRecords restores into another cluster, so that it consumes no group ID of the history.
+func (m *backupModel) listRestorableRecords() (records []string) {
+	generations, err := m.directory.ListGenerations()
+	require.NoError(m.t, err)
+	for _, generation := range generations {
+		summaries, err := m.directory.ListGroups(generation.Generation)
+		require.NoError(m.t, err)
+		for _, summary := range summaries {
+			if summary.FirstOffset < summary.NextOffset {
+				m.sequence++
+				records = append(records, m.restoreCopy(m.verifier, generation.Generation, summary.Group, fmt.Sprint("copy-", m.sequence))...)
+			}
+		}
+	}
+	return records
+}
+
+func (m *backupModel) restartNodes(changeDirectory func(*devcluster.Node) error) {
+	require.NoError(m.t, m.cluster.Stop())
+	for _, node := range m.cluster.Nodes {
+		require.NoError(m.t, changeDirectory(node))
+	}
+	devtest.StartNodes(m.t, m.cluster.Nodes...)
+}
+
+func (m *backupModel) saveImage() {
+	m.t.Log("save the image")
+	m.restartNodes((*devcluster.Node).SaveCopy)
+	m.image = maps.Clone(m.groups)
+}
+
+func (m *backupModel) rollBackNodes() {
+	m.t.Log("roll back")
+	m.restartNodes(func(node *devcluster.Node) error { return node.RestoreCopy(devcluster.RestoreByRename) })
+	m.groups = m.image
+	for name, saved := range m.copies {
+		// A recovery after the image has given the saved groups other IDs.
+		isContinued := !m.isRecoveredAfterImage && m.groups[name].incarnation == saved.incarnation && len(m.groups[name].records) >= len(saved.records)
+		m.refusableNames[name] = m.refusableNames[name] || !isContinued
+	}
+}
+
+// recoverCluster replaces two nodes after the third has every record.
+func (m *backupModel) recoverCluster() {
+	m.t.Log("recover")
+	for name := range m.listGroupIDs() {
+		waitForReplicas(m.t, m.shell, name)
+	}
+	m.waitForVerify()
+	replaceWithEmptyNodes(m.t, m.cluster.Nodes[1:]...)
+	m.run("recover", "meta", "--accept-data-loss")
+	m.run("recover", "group", "--all", "--accept-data-loss")
+	m.isRecoveredAfterImage = m.image != nil
+}

@@ -1,0 +1,56 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/milvale/sidelog/internal/backup/backuppb"
+)
+
+// A copy is unconfirmed if the cluster lacks its records, and proves neither their loss nor their truncation or deletion.
+// A refusal would stop the backups of an ordinary cluster. The run therefore continues, and writes a reduced manifest of
+// the previous generation, with only those copies. Prune replaces that generation with it instead of removing it (I13).
+const (
+	reducedManifestSuffix = ".unconfirmed"
+	// reducedCause is the only failure of a reduced manifest, and identifies it. It is stored, so it must not change.
+	reducedCause = "prune has kept only the copies whose truncation or deletion is unconfirmed"
+)
+
+func (d *Directory) getReducedManifestPath(number uint64) string {
+	return d.getManifestPath(number) + reducedManifestSuffix
+}
+
+func isReduced(generation *backuppb.Generation) bool {
+	return len(generation.GetFailures()) == 1 && generation.Failures[0].Cause == reducedCause
+}
+
+// readReducedManifest returns nil if the generation has none.
+func (d *Directory) readReducedManifest(number uint64) (*backuppb.Generation, error) {
+	generation, err := d.readManifest(d.getReducedManifestPath(number), number)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return generation, err
+}
+
+// keepUnconfirmedCopies must precede the commit of the new generation, which lacks their records.
+func (r *saveRun) keepUnconfirmedCopies() error {
+	copies := slices.DeleteFunc(slices.Clone(r.previous.GetGroups()), func(saved *backuppb.GroupCopy) bool {
+		return !r.unconfirmedNames[saved.Status.GetGroup()] || saved.Status.FirstOffset == saved.Status.NextOffset || saved.Generation == format1Generation
+	})
+	if len(copies) == 0 || r.options.AcceptReplaced {
+		return nil
+	}
+	previous := r.previous
+	err := r.directory.writeManifest(r.directory.getReducedManifestPath(previous.Number), &backuppb.Generation{
+		Number: previous.Number, ClusterId: previous.ClusterId, TimeUnixMs: previous.TimeUnixMs, Settings: previous.Settings,
+		Groups: copies, Failures: []*backuppb.Failure{{Cause: reducedCause}},
+	})
+	if err == nil {
+		r.result.Warnings = append(r.result.Warnings, fmt.Sprintf("the cluster cannot confirm that it truncated or deleted the saved records of %d groups, such as %s; "+
+			"their copies stay in generation %d until 'sidelog generation prune --accept-replaced'", len(copies), copies[0].Status.Group, previous.Number))
+	}
+	return err
+}
