@@ -59,3 +59,25 @@ func TestBackupTakesNoProofOfADeletionFromThePreviousRelease(t *testing.T) {
 	current.run("generation", "prune", directory, "--keep-last", "1")
 	require.Contains(t, current.run("generation", "list", directory, "--generation", "2"), "lost")
 }
+
+func TestBackupConfirmsTheDeletionOfAGroupFromBeforeTheUpgrade(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{Binary: devtest.BuildRelease(t, devtest.ThirdRelease)})
+	directory, logClient := t.TempDir(), devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
+	sh.run("group", "create", "deleted", "kept")
+	sh.withInput("saved").run("append", "deleted")
+	for _, node := range cluster.Nodes {
+		node.Command[0] = devtest.GetBinary(t)
+		require.NoError(t, node.Restart(t.Context()))
+	}
+	group, err := logClient.OpenGroup(t.Context(), "deleted")
+	require.NoError(t, err)
+	waitUntil(t, "the group's leader knows of cluster version 4", func() bool {
+		page, err := group.ListKeys(t.Context(), 0)
+		return err == nil && page.IssuerToken != nil
+	})
+	sh.run("backup", directory)
+	sh.run("group", "delete", "deleted")
+	sh.run("backup", directory)
+	require.Contains(t, sh.run("generation", "prune", directory, "--keep-last", "1"), "removed generations [1]")
+}

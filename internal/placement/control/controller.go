@@ -222,7 +222,9 @@ func (c *Controller) sweep() {
 		return
 	}
 	c.markUnaddressedStoresLost(livenessTimeout)
-	c.advanceVersion(c.stores, c.mutation)
+	if c.advanceVersion(c.stores, c.mutation); c.mutation.ClusterVersion != 0 {
+		c.startGroupIDRange() // Its token identifies this catalog in the backups of the groups that have none.
+	}
 	c.resizeMetaGroup()
 	c.predecessors.releasePredecessors(&c.storeTable)
 	c.sweepOrder = slices.DeleteFunc(c.sweepOrder, func(g *group) bool { return g.isDeleted })

@@ -49,12 +49,17 @@ func (c *Controller) CreateGroup(name string, replicaCount int) (uint64, error) 
 	return g.id, nil
 }
 
-// issueDescriptor returns the initial configuration of a group with the next ID.
-func (c *Controller) issueDescriptor(name string, storeIDs []uint64) *pb.Descriptor {
+// startGroupIDRange starts this controller's range, unless it has one or cluster version 4 is not active.
+func (c *Controller) startGroupIDRange() {
 	if c.issuerToken == 0 && c.activeVersion >= pb.ClusterVersion4 {
 		c.issuerToken = rand.Uint64() | 1
 		c.mutation.GroupIdRanges = []*api.GroupIDRange{{FirstGroupId: c.nextGroupID, IssuerToken: c.issuerToken}}
 	}
+}
+
+// issueDescriptor returns the initial configuration of a group with the next ID.
+func (c *Controller) issueDescriptor(name string, storeIDs []uint64) *pb.Descriptor {
+	c.startGroupIDRange()
 	config := catalog.NewDescriptor(c.nextGroupID, name, storeIDs)
 	config.IssuerToken = c.issuerToken
 	c.nextGroupID++
