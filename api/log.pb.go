@@ -1865,7 +1865,7 @@ type ImportCheck struct {
 	// If the query has no digest: that of an earlier record with its sha256, which replaced it.
 	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The job's latest record with the query's entry_fingerprint, in STATE_OTHER_SOURCE and with its own digest, if
-	// state is STATE_MISSING or STATE_DIGEST_REQUIRED. Only the importer can tell a renamed file from a further
+	// state is STATE_MISSING, STATE_DIGEST_REQUIRED or STATE_CONFLICT. Only the importer can tell a renamed file from a further
 	// link to the saved one, so this refuses no append.
 	SameFingerprint *ImportCheck `protobuf:"bytes,7,opt,name=same_fingerprint,json=sameFingerprint,proto3" json:"same_fingerprint,omitempty"`
 	// The record has the file's bytes, and the group has not stored the file's ID for it. An append does

@@ -243,19 +243,10 @@ func checkSharedName(files []*plannedFile, jobID string) {
 func acceptCorrection(file *plannedFile) {
 	if check := file.check; file.isPendingCorrection() {
 		if file.identity.CorrectsOffset = check.LatestOffset; check.Result != nil {
-			file.identity.CorrectsOffset, file.identity.OriginalOffset = &check.Result.Offset, new(check.SavedAs.GetOriginOffset(check.Result.Offset))
-		}
-		if file.mayConflictWithSibling() {
-			file.identity.OriginalOffset = nil
+			file.identity.CorrectsOffset, file.identity.OriginalOffset = &check.Result.Offset, file.findOriginalOffset()
 		}
 		file.check = &api.ImportCheck{}
 	}
-}
-
-// mayConflictWithSibling reports whether the record in conflict was found only by a name that several files have.
-func (f *plannedFile) mayConflictWithSibling() bool {
-	saved := f.check.SavedAs
-	return saved.GetSharesName() && !bytes.Equal(saved.Source, f.identity.Source) && !f.wasMovedFrom(saved)
 }
 
 func (f *plannedFile) isPendingCorrection() bool {

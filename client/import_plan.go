@@ -211,6 +211,9 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 		checkSharedName(sameName, g.options.JobID)
 		checkLinkedFile(sameName, g.options.JobID)
 	}
+	if err := g.markSharedNames(ctx, files); err != nil {
+		return err
+	}
 	for _, file := range files {
 		acceptCorrection(file)
 		g.setResult(file)

@@ -18,7 +18,6 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestImportBesideOtherRun(t *testing.T) {
@@ -51,9 +50,7 @@ func testOtherRunSavesIDThatEqualsName(t *testing.T, f *fixture) {
 	files[0].ID, files[1].ID = "first", "part"
 	_, err = f.client.Import(f.ctx, files[:1], options)
 	require.NoError(t, err)
-	violation := f.importBesideOtherRun(files, options)
-	knownbug.ExpectFailure(t, "A concurrent import can call an unchanged file changed", violation)
-	require.ErrorContains(t, violation, "has changed")
+	require.NoError(t, f.importBesideOtherRun(files, options))
 }
 
 // importBesideOtherRun imports two files, which another run saves right after the first check.

@@ -5,6 +5,7 @@
 - **Cause:** The conflict named the latest record of the name, and the correction stored that as its `original_offset`.
 - **Fix:** From cluster version 4 on, a record stores `shares_name`, and a correction inherits it. A correction supersedes
   such a record only if it has the same source or inode.
-- **Cost:** Two bytes in each such record.
-- **Not fixed:** An earlier record does not say whether its name is shared. Treating it as shared would report a superseded version as a duplicate.
-- **Tests:** `sidelog.TestImportRerun/CorrectedMovedFile`. `TestImportCorrectsMovedFileOfClusterVersion3` expects the remaining failure.
+  An earlier record does not say whether its name is shared, and assuming so would report a superseded version as a duplicate. The importer
+  therefore lists the group's keys, and counts the job's files of that name.
+- **Cost:** Two bytes in each such record. One scan of the keys for a correction from another path, if the name's latest record is from before version 4 or a correction.
+- **Tests:** `sidelog.TestImportRerun/CorrectedMovedFile` and `TestImportCorrectsMovedFileOfClusterVersion3`.

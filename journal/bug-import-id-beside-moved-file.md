@@ -6,7 +6,7 @@
 
 **Cause,** by reading. The file with the ID no longer counts as sharing the name, so the other one is judged by the name's latest record before its fingerprint.
 
-**Open.** In d989145 the leader preferred the record of the file's inode, which passed the test. That commit
-[was reverted](bug-import-renamed-and-replaced.md), and this part has not been tested alone.
+**Fix.** The leader looks for the record of the file's inode, name and bytes before that of its name and copy index. If the name is shared, only a correction of that
+record supersedes it. The answer is "another source", so the importer still decides whether the file has moved.
 
-**Test.** `sidelog.TestImportAddsAnIDBesideAMovedFileOfItsName`, which is expected to fail.
+**Tests.** `sidelog.TestImportAddsAnIDBesideAMovedFileOfItsName` and `TestImportModel`.

@@ -142,10 +142,9 @@ func testImportCorrectsRenamedFile(f importFixture) {
 	f.rename("m0/q", "m0/p")
 	f.writeFiles("m0/p=C")
 	f.requireImport("m0 --job-id=j --correct="+f.root+"/m0/p", "ABC")
-	_, stderr, violation := f.tryRun(f.buildArgs("m0 m1 --job-id=j")...)
-	f.requireLog("ABC")
-	knownbug.ExpectFailure(f.t, "A rename combined with a correction can cause a false conflict", violation)
-	require.Regexp(f.t, `m1/p.*has changed`, stderr)
+	f.requireImport("m0 m1 --job-id=j", "ABC")
+	f.rename("m1", "m2")
+	f.requireImport("m2 --job-id=j", "ABC")
 }
 
 func testImportCorrectsWithoutID(f importFixture) {
@@ -154,10 +153,8 @@ func testImportCorrectsWithoutID(f importFixture) {
 	f.writeFiles("p=B")
 	f.requireImport("p --job-id=j --correct="+f.root+"/p", "AB")
 	f.rename("p", "q")
-	_, stderr, violation := f.tryRun(append([]string{"import"}, f.writeManifest("manifest.csv", "q x")...)...)
-	f.requireLog("AB")
-	knownbug.ExpectFailure(f.t, "A rename combined with a correction can cause a false conflict", violation)
-	require.Regexp(f.t, `has changed.*offset 0`, stderr)
+	f.requireStates("1", "status.csv", "q x")
+	f.requireManifestImport("AB", "q x")
 }
 
 // An HTTP importer on another host stores a path that this one lacks, and no fingerprint.
@@ -288,10 +285,9 @@ func TestImportAddsAnIDBesideAMovedFileOfItsName(t *testing.T) {
 	f.requireImport("m0/p m1/p --job-id=j --correct="+f.root+"/m1/p", "ABC")
 	f.rename("m0", "moved")
 	f.requireManifestImport("ABC", "moved/p", "m1/p")
-	_, stderr, violation := sh.tryRun(append([]string{"import"}, f.writeManifest("manifest.csv", "moved/p", "m1/p x")...)...)
-	f.requireLog("ABC")
-	knownbug.ExpectFailure(t, "An ID for only some files of one name can put a moved one in conflict", violation)
-	require.Regexp(t, `moved/p.*has changed`, stderr)
+	f.requireManifestImport("ABC", "moved/p", "m1/p x")
+	f.rename("moved", "again")
+	f.requireManifestImport("ABC", "again/p", "m1/p x")
 }
 
 func TestImportFindsAnAddedIDThatEqualsTheNameOfItsFile(t *testing.T) {

@@ -170,6 +170,10 @@ func TestImportCorrectsMovedFileOfClusterVersion3(t *testing.T) {
 	f := newImportFixture(t, sh, 1)
 	f.writeFiles("m0/p=A", "m1/p=B")
 	f.requireImport("m0 m1 --job-id=j", "AB")
+	single := f
+	single.group = "single"
+	single.writeFiles("v1/p=A", "v2/p=B")
+	single.requireImport("v1 --job-id=j --create", "A")
 	for _, node := range cluster.Nodes {
 		require.NoError(t, node.Stop())
 		node.Command[0] = devtest.GetBinary(t)
@@ -180,8 +184,9 @@ func TestImportCorrectsMovedFileOfClusterVersion3(t *testing.T) {
 	f.rename("m0", "m2")
 	f.writeFiles("m2/p=C")
 	f.requireImport("m2 --job-id=j --correct="+f.root+"/m2/p", "ABC")
-	_, stderr, violation := sh.tryRun(f.buildArgs("m2 m1 --job-id=j")...)
-	f.requireLog("ABC")
-	knownbug.ExpectFailure(t, "Correcting a moved file alone can put another file of its name in conflict", violation)
-	require.Regexp(t, `m1/p.*has changed`, stderr)
+	f.requireImport("m2 m1 --job-id=j", "ABC")
+
+	// The only file of a name is still superseded from another source.
+	single.requireImport("v2 --job-id=j --correct="+f.root+"/v2/p", "AB")
+	single.requireRefusal("v1 --job-id=j", `has changed.*offset 1`, "AB")
 }

@@ -22,6 +22,8 @@ type fileMatcher struct {
 	// The maps hold the latest record of each key. byRelativePath has nil for a path that several sources have.
 	byName, byPath, byRelativePath map[string]*pb.KeyRecord
 	byFingerprint                  map[uint64]*pb.KeyRecord
+	// corrections holds the latest correction of each original offset.
+	corrections map[uint64]*pb.KeyRecord
 	// directories holds the paths, and their ends, that the names of the records are relative to.
 	directories map[string]bool
 	owners      map[*pb.KeyRecord]*importFile
@@ -73,11 +75,15 @@ func newFileMatcher(records []*pb.KeyRecord, ids addedIDs) *fileMatcher {
 	m := &fileMatcher{
 		byName: recordMap{}, byPath: recordMap{}, byRelativePath: recordMap{}, byFingerprint: map[uint64]*pb.KeyRecord{},
 		directories: map[string]bool{}, owners: map[*pb.KeyRecord]*importFile{}, unclaimed: map[string][]*pb.KeyRecord{}, addedIDs: ids,
+		corrections: map[uint64]*pb.KeyRecord{},
 	}
 	for _, record := range records {
 		saved := record.ImportFile
 		name, relativePath := string(saved.Name), string(saved.RelativePath)
 		m.byName[name], m.byFingerprint[saved.Fingerprint] = record, record
+		if saved.OriginalOffset != nil {
+			m.corrections[*saved.OriginalOffset] = record
+		}
 		if _, isTaken := m.byRelativePath[relativePath]; isTaken && !saved.IsCorrection() {
 			m.byRelativePath[relativePath] = nil
 		} else if relativePath != "" {
@@ -174,6 +180,10 @@ func (m *fileMatcher) findByIdentity(file *importFile) *pb.KeyRecord {
 		}
 	case file.id:
 		// A list without IDs may have corrected the file.
+		if latest := m.corrections[named.ImportFile.GetOriginOffset(named.Result.GetOffset())]; latest != nil && !m.hasOtherID(file, latest) &&
+			record == nil && m.findByFingerprint(file) == latest {
+			record = latest
+		}
 		if !record.GetImportFile().IsCorrection() || record.Result.GetOffset() < named.Result.GetOffset() {
 			return named
 		}

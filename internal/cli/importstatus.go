@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -273,9 +272,7 @@ func (g *jobGroup) readKeyPage(ctx context.Context, jobID string) (isLast bool, 
 		if err := record.UnmarshalVT(key.Record); err != nil {
 			return false, fmt.Errorf("decode key %d of group %q: %w", key.Sequence, g.name, err)
 		}
-		// A record holds its job ID only in its hash.
-		if file := record.ImportFile; file != nil && bytes.Equal(record.KeyHash, replica.HashKey(api.FormatImportKey(jobID, file.Name, record.Digest, file.Copy))) ||
-			replica.IsAddedID(jobID, record) {
+		if record.IsImportKey(jobID) || replica.IsAddedID(jobID, record) {
 			g.addRecord(record)
 		}
 		g.lastSequence = key.Sequence

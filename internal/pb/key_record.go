@@ -13,6 +13,12 @@ func HashKey(key []byte) []byte {
 	return slices.Clone(hash[:keyHashBytes])
 }
 
+// IsImportKey reports whether the record is the key of a file of jobID. A record holds its job ID only in its hash.
+func (r *KeyRecord) IsImportKey(jobID string) bool {
+	file := r.ImportFile
+	return file != nil && slices.Equal(r.KeyHash, HashKey([]byte(api.FormatImportKey(jobID, file.Name, r.Digest, file.Copy))))
+}
+
 // MakeDuplicateResponse returns the answer to an append that repeats the record's batch.
 func (r *KeyRecord) MakeDuplicateResponse() *api.AppendResponse {
 	return &api.AppendResponse{Offset: r.Result.GetOffset(), Index: r.Result.GetIndex(), Term: r.Result.GetTerm(), Duplicate: true}

@@ -35,7 +35,7 @@ func (s *Set) CheckImport(target Target, queries []ImportQuery, done func([]*api
 		for index, query := range queries {
 			query.copyCache = copyCache
 			_, check := query.check(find)
-			if check.State == api.ImportCheck_STATE_MISSING || check.State == api.ImportCheck_STATE_DIGEST_REQUIRED {
+			if check.State == api.ImportCheck_STATE_MISSING || check.State == api.ImportCheck_STATE_DIGEST_REQUIRED || check.State == api.ImportCheck_STATE_CONFLICT {
 				_, check.SameFingerprint = query.checkFingerprint(find)
 			}
 			checks[index] = check
@@ -95,13 +95,34 @@ func (q ImportQuery) check(findAny keyFinder) (*pb.KeyRecord, *api.ImportCheck) 
 	return key, check
 }
 
-// checkFingerprint returns ImportCheck.SameFingerprint and its record. Two IDs are two files, whatever their source.
-func (q ImportQuery) checkFingerprint(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
+// findByFingerprint returns the latest record of the file's inode, or nil. Two IDs are two files, whatever their source.
+func (q ImportQuery) findByFingerprint(find keyFinder) *pb.KeyRecord {
 	if q.File.EntryFingerprint == 0 || len(q.File.Source) == 0 {
-		return nil, nil
+		return nil
 	}
 	saved := q.excludeOtherIDs(find)(deriveNumericKey(keyKindImportFingerprint, q.JobID, q.File.EntryFingerprint))
-	if saved == nil || q.File.NameIsId && saved.ImportFile.GetNameIsId() {
+	if q.File.NameIsId && saved.GetImportFile().GetNameIsId() {
+		return nil
+	}
+	return saved
+}
+
+// findMovedFile returns the record of the file's inode if that has its bytes and was saved under name, or with an ID from a path that ends with name. Otherwise it returns nil.
+func (q ImportQuery) findMovedFile(find keyFinder, name []byte) *pb.KeyRecord {
+	saved := q.findByFingerprint(find)
+	if saved == nil || !bytes.Equal(saved.Digest, q.Digest) || q.File.HasHardLinks || saved.ImportFile.GetHasHardLinks() {
+		return nil
+	}
+	if file := saved.ImportFile; bytes.Equal(file.GetName(), name) || file.GetNameIsId() && bytes.HasSuffix(file.Source, append([]byte{'/'}, name...)) {
+		return saved
+	}
+	return nil
+}
+
+// checkFingerprint returns ImportCheck.SameFingerprint and its record.
+func (q ImportQuery) checkFingerprint(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
+	saved := q.findByFingerprint(find)
+	if saved == nil {
 		return nil, nil
 	}
 	return saved, &api.ImportCheck{
@@ -129,9 +150,7 @@ func (q *ImportQuery) decide(findAny keyFinder, byName, bySource *pb.KeyRecord) 
 	}
 	if bySource != nil && bytes.Equal(bySource.Digest, q.Digest) {
 		// A correction from another source does not replace bySource.
-		offset := bySource.Result.GetOffset()
-		latest := find(deriveNumericKey(keyKindImportCorrection, q.JobID, bySource.ImportFile.GetOriginOffset(offset)))
-		if latest.GetResult().GetOffset() > offset && !bytes.Equal(latest.Digest, q.Digest) {
+		if latest := q.findLatestVersion(find, bySource); !bytes.Equal(latest.Digest, q.Digest) {
 			return q.decideChange(latest)
 		}
 		return bySource, api.ImportCheck_STATE_SAVED, ""
@@ -139,13 +158,21 @@ func (q *ImportQuery) decide(findAny keyFinder, byName, bySource *pb.KeyRecord) 
 	if bySource != nil && q.JobID != "" {
 		return q.decideChange(bySource)
 	}
+	if moved := q.findMovedFile(find, q.File.Name); moved != nil && bySource == nil && !q.File.NameIsId {
+		return q.decideMovedFile(find, moved, byName)
+	}
 	saved := findBytes(q.File.Name, q.File.Copy)
 	switch named := byName.GetImportFile(); {
 	case !q.File.NameIsId:
-	case named.GetNameIsId() && named.Copy == q.File.Copy && bytes.Equal(byName.Digest, q.Digest):
+	case named.GetNameIsId() && bytes.Equal(byName.Digest, q.Digest):
 		saved = byName // The key may belong to an equal file whose name is this ID.
 	case saved == nil && !named.GetNameIsId():
 		saved = q.findCopyWithoutID(findAny, q.File.Name)
+	case named.GetNameIsId():
+		// A list without IDs may have corrected the file.
+		if latest := q.findLatestVersion(find, byName); bytes.Equal(latest.Digest, q.Digest) && !latest.ImportFile.GetNameIsId() {
+			saved = latest
+		}
 	}
 	if saved != nil {
 		return q.decideSavedBytes(saved, byName, bySource)
@@ -163,6 +190,34 @@ func (q *ImportQuery) decide(findAny keyFinder, byName, bySource *pb.KeyRecord) 
 		}
 	}
 	return nil, api.ImportCheck_STATE_MISSING, ""
+}
+
+// findLatestVersion returns the latest correction of the file of saved, or else saved.
+func (q *ImportQuery) findLatestVersion(find keyFinder, saved *pb.KeyRecord) *pb.KeyRecord {
+	offset := saved.Result.GetOffset()
+	if latest := find(deriveNumericKey(keyKindImportCorrection, q.JobID, saved.ImportFile.GetOriginOffset(offset))); latest.GetResult().GetOffset() > offset {
+		return latest
+	}
+	return saved
+}
+
+// decideMovedFile handles a file without an ID whose own record, moved, has its bytes and another source.
+func (q *ImportQuery) decideMovedFile(find keyFinder, moved, byName *pb.KeyRecord) (*pb.KeyRecord, api.ImportCheck_State, string) {
+	if latest := q.findLatestVersion(find, moved); !bytes.Equal(latest.Digest, q.Digest) && !q.File.SharesName {
+		return q.decideChange(latest)
+	}
+	if moved.ImportFile.GetSharesName() || byName.GetImportFile().GetSharesName() || !bytes.Equal(moved.ImportFile.GetName(), q.File.Name) {
+		byName = nil // The latest record of the name may be another file's.
+	}
+	return q.decideSavedBytes(moved, byName, nil)
+}
+
+// hasSibling reports whether byName, which may be nil, shows that another file has the name of correction.
+func hasSibling(correction *api.ImportFile, byName *pb.KeyRecord) bool {
+	named := byName.GetImportFile()
+	// Only an importer that sends RunId is known to send each OriginalOffset that it has.
+	return named.GetSharesName() || named != nil && correction.RunId != 0 &&
+		(correction.OriginalOffset == nil || *correction.OriginalOffset != named.GetOriginOffset(byName.Result.GetOffset()))
 }
 
 // decideChange handles a file of a job whose latest record, saved, has other bytes.

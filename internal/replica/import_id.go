@@ -45,8 +45,7 @@ func (q ImportQuery) excludeOtherIDs(find keyFinder) keyFinder {
 // findCopyWithoutID returns a record of name and q.Digest that has no other ID than q.File, or nil.
 // It prefers the record of the file's inode to the first one from the index q.File.Copy on.
 func (q ImportQuery) findCopyWithoutID(findAny keyFinder, name []byte) *pb.KeyRecord {
-	if saved, _ := q.checkFingerprint(findAny); saved != nil && bytes.Equal(saved.Digest, q.Digest) && bytes.Equal(saved.ImportFile.GetName(), name) &&
-		!q.File.HasHardLinks && !saved.ImportFile.GetHasHardLinks() {
+	if saved := q.findMovedFile(findAny, name); saved != nil {
 		return saved
 	}
 	firstKey := api.FormatImportKey(q.JobID, name, q.Digest, q.File.Copy)

@@ -188,9 +188,8 @@ func (a *Append) resolveKeyDuplicate(s *sequencer) (*pb.AppendResult, *api.Error
 			return nil, api.Refusedf(api.Code_CODE_KEY_CONFLICT, "%s", check.Reason)
 		}
 		// A name stays shared if a correction lists only one of its files. Only a record of cluster version 4 has SharesName.
-		if file := a.Batch.ImportFile; file.IsCorrection() && !file.NameIsId && !file.SharesName &&
-			s.findKey(deriveKey(keyKindImportName, query.JobID, file.Name)).GetImportFile().GetSharesName() {
-			file.SharesName = true
+		if file := a.Batch.ImportFile; file.IsCorrection() && !file.NameIsId && !file.SharesName {
+			file.SharesName = hasSibling(file, s.findKey(deriveKey(keyKindImportName, query.JobID, file.Name)))
 		}
 		if check.LacksId && s.set.Host.GetClusterVersion() >= pb.ClusterVersion4 {
 			a.idRecords = query.makeIDRecords(s.findKey, key)
