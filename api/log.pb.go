@@ -131,7 +131,7 @@ func (x ImportCheck_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportCheck_State.Descriptor instead.
 func (ImportCheck_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_log_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type NewRecord struct {
@@ -605,6 +605,67 @@ func (x *ImportFile) GetOriginalOffset() uint64 {
 	return 0
 }
 
+// ImportLocation holds the fields of ImportFile that say where a file is.
+type ImportLocation struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Source           []byte                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	Fingerprint      uint64                 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	EntryFingerprint uint64                 `protobuf:"fixed64,3,opt,name=entry_fingerprint,json=entryFingerprint,proto3" json:"entry_fingerprint,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ImportLocation) Reset() {
+	*x = ImportLocation{}
+	mi := &file_api_log_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportLocation) ProtoMessage() {}
+
+func (x *ImportLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportLocation.ProtoReflect.Descriptor instead.
+func (*ImportLocation) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ImportLocation) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *ImportLocation) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *ImportLocation) GetEntryFingerprint() uint64 {
+	if x != nil {
+		return x.EntryFingerprint
+	}
+	return 0
+}
+
 // StreamPosition places a batch in a stream: a sequence of records of any
 // length that is appended once and in order under one key. The batch is refused
 // with CODE_KEY_CONFLICT unless it continues the stream at its end.
@@ -622,7 +683,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_api_log_proto_msgTypes[4]
+	mi := &file_api_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +695,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[4]
+	mi := &file_api_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +708,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{4}
+	return file_api_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StreamPosition) GetPosition() uint64 {
@@ -691,7 +752,7 @@ type StreamRun struct {
 
 func (x *StreamRun) Reset() {
 	*x = StreamRun{}
-	mi := &file_api_log_proto_msgTypes[5]
+	mi := &file_api_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +764,7 @@ func (x *StreamRun) String() string {
 func (*StreamRun) ProtoMessage() {}
 
 func (x *StreamRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[5]
+	mi := &file_api_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +777,7 @@ func (x *StreamRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRun.ProtoReflect.Descriptor instead.
 func (*StreamRun) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{5}
+	return file_api_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamRun) GetIndex() uint64 {
@@ -775,7 +836,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_api_log_proto_msgTypes[6]
+	mi := &file_api_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +848,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[6]
+	mi := &file_api_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +861,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{6}
+	return file_api_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppendRequest) GetGroup() string {
@@ -856,7 +917,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_api_log_proto_msgTypes[7]
+	mi := &file_api_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +929,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[7]
+	mi := &file_api_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +942,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{7}
+	return file_api_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AppendResponse) GetOffset() uint64 {
@@ -942,7 +1003,7 @@ type AppendRequests struct {
 
 func (x *AppendRequests) Reset() {
 	*x = AppendRequests{}
-	mi := &file_api_log_proto_msgTypes[8]
+	mi := &file_api_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1015,7 @@ func (x *AppendRequests) String() string {
 func (*AppendRequests) ProtoMessage() {}
 
 func (x *AppendRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[8]
+	mi := &file_api_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1028,7 @@ func (x *AppendRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequests.ProtoReflect.Descriptor instead.
 func (*AppendRequests) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{8}
+	return file_api_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppendRequests) GetRequests() []*AppendRequest {
@@ -986,7 +1047,7 @@ type AppendResponses struct {
 
 func (x *AppendResponses) Reset() {
 	*x = AppendResponses{}
-	mi := &file_api_log_proto_msgTypes[9]
+	mi := &file_api_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -998,7 +1059,7 @@ func (x *AppendResponses) String() string {
 func (*AppendResponses) ProtoMessage() {}
 
 func (x *AppendResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[9]
+	mi := &file_api_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,7 +1072,7 @@ func (x *AppendResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponses.ProtoReflect.Descriptor instead.
 func (*AppendResponses) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{9}
+	return file_api_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AppendResponses) GetResponses() []*AppendResponse {
@@ -1046,7 +1107,7 @@ type UploadRequest struct {
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_api_log_proto_msgTypes[10]
+	mi := &file_api_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1058,7 +1119,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[10]
+	mi := &file_api_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1071,7 +1132,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{10}
+	return file_api_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UploadRequest) GetStep() isUploadRequest_Step {
@@ -1165,7 +1226,7 @@ type UploadHeader struct {
 
 func (x *UploadHeader) Reset() {
 	*x = UploadHeader{}
-	mi := &file_api_log_proto_msgTypes[11]
+	mi := &file_api_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1238,7 @@ func (x *UploadHeader) String() string {
 func (*UploadHeader) ProtoMessage() {}
 
 func (x *UploadHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[11]
+	mi := &file_api_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1251,7 @@ func (x *UploadHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadHeader.ProtoReflect.Descriptor instead.
 func (*UploadHeader) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{11}
+	return file_api_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UploadHeader) GetGroup() string {
@@ -1252,7 +1313,7 @@ type UploadFinish struct {
 
 func (x *UploadFinish) Reset() {
 	*x = UploadFinish{}
-	mi := &file_api_log_proto_msgTypes[12]
+	mi := &file_api_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1325,7 @@ func (x *UploadFinish) String() string {
 func (*UploadFinish) ProtoMessage() {}
 
 func (x *UploadFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[12]
+	mi := &file_api_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1338,7 @@ func (x *UploadFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadFinish.ProtoReflect.Descriptor instead.
 func (*UploadFinish) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{12}
+	return file_api_log_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UploadFinish) GetDigest() []byte {
@@ -1295,7 +1356,7 @@ type UploadCommit struct {
 
 func (x *UploadCommit) Reset() {
 	*x = UploadCommit{}
-	mi := &file_api_log_proto_msgTypes[13]
+	mi := &file_api_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1368,7 @@ func (x *UploadCommit) String() string {
 func (*UploadCommit) ProtoMessage() {}
 
 func (x *UploadCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[13]
+	mi := &file_api_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1381,7 @@ func (x *UploadCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadCommit.ProtoReflect.Descriptor instead.
 func (*UploadCommit) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{13}
+	return file_api_log_proto_rawDescGZIP(), []int{14}
 }
 
 type UploadResponse struct {
@@ -1337,7 +1398,7 @@ type UploadResponse struct {
 
 func (x *UploadResponse) Reset() {
 	*x = UploadResponse{}
-	mi := &file_api_log_proto_msgTypes[14]
+	mi := &file_api_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1410,7 @@ func (x *UploadResponse) String() string {
 func (*UploadResponse) ProtoMessage() {}
 
 func (x *UploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[14]
+	mi := &file_api_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1423,7 @@ func (x *UploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadResponse.ProtoReflect.Descriptor instead.
 func (*UploadResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{14}
+	return file_api_log_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UploadResponse) GetStep() isUploadResponse_Step {
@@ -1429,7 +1490,7 @@ type UploadReady struct {
 
 func (x *UploadReady) Reset() {
 	*x = UploadReady{}
-	mi := &file_api_log_proto_msgTypes[15]
+	mi := &file_api_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1502,7 @@ func (x *UploadReady) String() string {
 func (*UploadReady) ProtoMessage() {}
 
 func (x *UploadReady) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[15]
+	mi := &file_api_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1515,7 @@ func (x *UploadReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReady.ProtoReflect.Descriptor instead.
 func (*UploadReady) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{15}
+	return file_api_log_proto_rawDescGZIP(), []int{16}
 }
 
 type UploadStaged struct {
@@ -1467,7 +1528,7 @@ type UploadStaged struct {
 
 func (x *UploadStaged) Reset() {
 	*x = UploadStaged{}
-	mi := &file_api_log_proto_msgTypes[16]
+	mi := &file_api_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1540,7 @@ func (x *UploadStaged) String() string {
 func (*UploadStaged) ProtoMessage() {}
 
 func (x *UploadStaged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[16]
+	mi := &file_api_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1553,7 @@ func (x *UploadStaged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadStaged.ProtoReflect.Descriptor instead.
 func (*UploadStaged) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{16}
+	return file_api_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UploadStaged) GetSizeBytes() uint64 {
@@ -1520,7 +1581,7 @@ type LookupKeyRequest struct {
 
 func (x *LookupKeyRequest) Reset() {
 	*x = LookupKeyRequest{}
-	mi := &file_api_log_proto_msgTypes[17]
+	mi := &file_api_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1593,7 @@ func (x *LookupKeyRequest) String() string {
 func (*LookupKeyRequest) ProtoMessage() {}
 
 func (x *LookupKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[17]
+	mi := &file_api_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1606,7 @@ func (x *LookupKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupKeyRequest.ProtoReflect.Descriptor instead.
 func (*LookupKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{17}
+	return file_api_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupKeyRequest) GetGroup() string {
@@ -1583,7 +1644,7 @@ type LookupKeyResponse struct {
 
 func (x *LookupKeyResponse) Reset() {
 	*x = LookupKeyResponse{}
-	mi := &file_api_log_proto_msgTypes[18]
+	mi := &file_api_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1656,7 @@ func (x *LookupKeyResponse) String() string {
 func (*LookupKeyResponse) ProtoMessage() {}
 
 func (x *LookupKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[18]
+	mi := &file_api_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1669,7 @@ func (x *LookupKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupKeyResponse.ProtoReflect.Descriptor instead.
 func (*LookupKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{18}
+	return file_api_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LookupKeyResponse) GetResult() *AppendResponse {
@@ -1645,7 +1706,7 @@ type CheckImportRequest struct {
 
 func (x *CheckImportRequest) Reset() {
 	*x = CheckImportRequest{}
-	mi := &file_api_log_proto_msgTypes[19]
+	mi := &file_api_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1718,7 @@ func (x *CheckImportRequest) String() string {
 func (*CheckImportRequest) ProtoMessage() {}
 
 func (x *CheckImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[19]
+	mi := &file_api_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1731,7 @@ func (x *CheckImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckImportRequest.ProtoReflect.Descriptor instead.
 func (*CheckImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{19}
+	return file_api_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckImportRequest) GetGroup() string {
@@ -1708,8 +1769,8 @@ type ImportQuery struct {
 	Digest               []byte  `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Metadata             []byte  `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	SnapshotCoversBefore *uint64 `protobuf:"varint,4,opt,name=snapshot_covers_before,json=snapshotCoversBefore,proto3,oneof" json:"snapshot_covers_before,omitempty"`
-	// Before the check, stores file's ID for the record at this offset, if the check or its same_fingerprint
-	// finds that record with the file's bytes and without an ID. It needs cluster version 4.
+	// Before the check, stores what lacks_id and lacks_location report for the record at this offset, if
+	// the check or its same_fingerprint finds that record with the file's bytes. It needs cluster version 4.
 	AddIdAtOffset *uint64 `protobuf:"varint,5,opt,name=add_id_at_offset,json=addIdAtOffset,proto3,oneof" json:"add_id_at_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1717,7 +1778,7 @@ type ImportQuery struct {
 
 func (x *ImportQuery) Reset() {
 	*x = ImportQuery{}
-	mi := &file_api_log_proto_msgTypes[20]
+	mi := &file_api_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1790,7 @@ func (x *ImportQuery) String() string {
 func (*ImportQuery) ProtoMessage() {}
 
 func (x *ImportQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[20]
+	mi := &file_api_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1803,7 @@ func (x *ImportQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportQuery.ProtoReflect.Descriptor instead.
 func (*ImportQuery) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{20}
+	return file_api_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportQuery) GetFile() *ImportFile {
@@ -1795,7 +1856,7 @@ type CheckImportResponse struct {
 
 func (x *CheckImportResponse) Reset() {
 	*x = CheckImportResponse{}
-	mi := &file_api_log_proto_msgTypes[21]
+	mi := &file_api_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1868,7 @@ func (x *CheckImportResponse) String() string {
 func (*CheckImportResponse) ProtoMessage() {}
 
 func (x *CheckImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[21]
+	mi := &file_api_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1881,7 @@ func (x *CheckImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckImportResponse.ProtoReflect.Descriptor instead.
 func (*CheckImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{21}
+	return file_api_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckImportResponse) GetFiles() []*ImportCheck {
@@ -1864,20 +1925,25 @@ type ImportCheck struct {
 	LatestOffset *uint64 `protobuf:"varint,5,opt,name=latest_offset,json=latestOffset,proto3,oneof" json:"latest_offset,omitempty"`
 	// If the query has no digest: that of an earlier record with its sha256, which replaced it.
 	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The job's latest record with the query's entry_fingerprint, in STATE_OTHER_SOURCE and with its own digest, if
-	// state is STATE_MISSING, STATE_DIGEST_REQUIRED or STATE_CONFLICT. Only the importer can tell a renamed file from a further
-	// link to the saved one, so this refuses no append.
+	// The job's latest record with the query's entry_fingerprint, or with a last_location that has that or the query's source.
+	// It is in STATE_OTHER_SOURCE and has its own digest. It is not set if state is STATE_SAVED or STATE_AMBIGUOUS.
+	// Only the importer can tell a renamed file from a further link to the saved one, so this refuses no append.
 	SameFingerprint *ImportCheck `protobuf:"bytes,7,opt,name=same_fingerprint,json=sameFingerprint,proto3" json:"same_fingerprint,omitempty"`
 	// The record has the file's bytes, and the group has not stored the file's ID for it. An append does
 	// that in STATE_SAVED, and ImportQuery.add_id_at_offset also in STATE_OTHER_SOURCE.
-	LacksId       bool `protobuf:"varint,8,opt,name=lacks_id,json=lacksId,proto3" json:"lacks_id,omitempty"`
+	LacksId bool `protobuf:"varint,8,opt,name=lacks_id,json=lacksId,proto3" json:"lacks_id,omitempty"`
+	// Where an import last reported the record's file, if that has ever differed from saved_as. It needs the query's entry_fingerprint.
+	LastLocation *ImportLocation `protobuf:"bytes,10,opt,name=last_location,json=lastLocation,proto3" json:"last_location,omitempty"`
+	// The record has the file's bytes, and another last location. An importer that reports
+	// the file as saved first stores its location, with ImportQuery.add_id_at_offset.
+	LacksLocation bool `protobuf:"varint,11,opt,name=lacks_location,json=lacksLocation,proto3" json:"lacks_location,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportCheck) Reset() {
 	*x = ImportCheck{}
-	mi := &file_api_log_proto_msgTypes[22]
+	mi := &file_api_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +1955,7 @@ func (x *ImportCheck) String() string {
 func (*ImportCheck) ProtoMessage() {}
 
 func (x *ImportCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[22]
+	mi := &file_api_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +1968,7 @@ func (x *ImportCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCheck.ProtoReflect.Descriptor instead.
 func (*ImportCheck) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{22}
+	return file_api_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ImportCheck) GetState() ImportCheck_State {
@@ -1961,6 +2027,20 @@ func (x *ImportCheck) GetLacksId() bool {
 	return false
 }
 
+func (x *ImportCheck) GetLastLocation() *ImportLocation {
+	if x != nil {
+		return x.LastLocation
+	}
+	return nil
+}
+
+func (x *ImportCheck) GetLacksLocation() bool {
+	if x != nil {
+		return x.LacksLocation
+	}
+	return false
+}
+
 type LookupStreamRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Group          string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1973,7 +2053,7 @@ type LookupStreamRequest struct {
 
 func (x *LookupStreamRequest) Reset() {
 	*x = LookupStreamRequest{}
-	mi := &file_api_log_proto_msgTypes[23]
+	mi := &file_api_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2065,7 @@ func (x *LookupStreamRequest) String() string {
 func (*LookupStreamRequest) ProtoMessage() {}
 
 func (x *LookupStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[23]
+	mi := &file_api_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2078,7 @@ func (x *LookupStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupStreamRequest.ProtoReflect.Descriptor instead.
 func (*LookupStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{23}
+	return file_api_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LookupStreamRequest) GetGroup() string {
@@ -2043,7 +2123,7 @@ type LookupStreamResponse struct {
 
 func (x *LookupStreamResponse) Reset() {
 	*x = LookupStreamResponse{}
-	mi := &file_api_log_proto_msgTypes[24]
+	mi := &file_api_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2135,7 @@ func (x *LookupStreamResponse) String() string {
 func (*LookupStreamResponse) ProtoMessage() {}
 
 func (x *LookupStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[24]
+	mi := &file_api_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2148,7 @@ func (x *LookupStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupStreamResponse.ProtoReflect.Descriptor instead.
 func (*LookupStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{24}
+	return file_api_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LookupStreamResponse) GetLastRun() *StreamRun {
@@ -2104,7 +2184,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_api_log_proto_msgTypes[25]
+	mi := &file_api_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2196,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[25]
+	mi := &file_api_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2209,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{25}
+	return file_api_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListKeysRequest) GetGroup() string {
@@ -2175,7 +2255,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_api_log_proto_msgTypes[26]
+	mi := &file_api_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2267,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[26]
+	mi := &file_api_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2280,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{26}
+	return file_api_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListKeysResponse) GetKeys() []*SavedKey {
@@ -2265,7 +2345,7 @@ type LeaderHistory struct {
 
 func (x *LeaderHistory) Reset() {
 	*x = LeaderHistory{}
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2277,7 +2357,7 @@ func (x *LeaderHistory) String() string {
 func (*LeaderHistory) ProtoMessage() {}
 
 func (x *LeaderHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2290,7 +2370,7 @@ func (x *LeaderHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHistory.ProtoReflect.Descriptor instead.
 func (*LeaderHistory) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{27}
+	return file_api_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LeaderHistory) GetFirstOffsets() []uint64 {
@@ -2327,7 +2407,7 @@ type KeptLog struct {
 
 func (x *KeptLog) Reset() {
 	*x = KeptLog{}
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2339,7 +2419,7 @@ func (x *KeptLog) String() string {
 func (*KeptLog) ProtoMessage() {}
 
 func (x *KeptLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2352,7 +2432,7 @@ func (x *KeptLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptLog.ProtoReflect.Descriptor instead.
 func (*KeptLog) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{28}
+	return file_api_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *KeptLog) GetGroupId() uint64 {
@@ -2416,7 +2496,7 @@ type SavedKey struct {
 
 func (x *SavedKey) Reset() {
 	*x = SavedKey{}
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2428,7 +2508,7 @@ func (x *SavedKey) String() string {
 func (*SavedKey) ProtoMessage() {}
 
 func (x *SavedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2441,7 +2521,7 @@ func (x *SavedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedKey.ProtoReflect.Descriptor instead.
 func (*SavedKey) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{29}
+	return file_api_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SavedKey) GetSequence() uint64 {
@@ -2482,7 +2562,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2574,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2587,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{30}
+	return file_api_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Record) GetOffset() uint64 {
@@ -2600,7 +2680,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2692,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2705,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{31}
+	return file_api_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadRequest) GetGroup() string {
@@ -2691,7 +2771,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2783,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2796,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{32}
+	return file_api_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadResponse) GetGroupId() uint64 {
@@ -2767,7 +2847,7 @@ type FindOffsetRequest struct {
 
 func (x *FindOffsetRequest) Reset() {
 	*x = FindOffsetRequest{}
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2859,7 @@ func (x *FindOffsetRequest) String() string {
 func (*FindOffsetRequest) ProtoMessage() {}
 
 func (x *FindOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2872,7 @@ func (x *FindOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{33}
+	return file_api_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FindOffsetRequest) GetGroup() string {
@@ -2844,7 +2924,7 @@ type FindOffsetResponse struct {
 
 func (x *FindOffsetResponse) Reset() {
 	*x = FindOffsetResponse{}
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2936,7 @@ func (x *FindOffsetResponse) String() string {
 func (*FindOffsetResponse) ProtoMessage() {}
 
 func (x *FindOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2949,7 @@ func (x *FindOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{34}
+	return file_api_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FindOffsetResponse) GetGroupId() uint64 {
@@ -2915,7 +2995,7 @@ type ReadRecordRequest struct {
 
 func (x *ReadRecordRequest) Reset() {
 	*x = ReadRecordRequest{}
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2927,7 +3007,7 @@ func (x *ReadRecordRequest) String() string {
 func (*ReadRecordRequest) ProtoMessage() {}
 
 func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2940,7 +3020,7 @@ func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{35}
+	return file_api_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadRecordRequest) GetGroup() string {
@@ -2998,7 +3078,7 @@ type ReadRecordResponse struct {
 
 func (x *ReadRecordResponse) Reset() {
 	*x = ReadRecordResponse{}
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3090,7 @@ func (x *ReadRecordResponse) String() string {
 func (*ReadRecordResponse) ProtoMessage() {}
 
 func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3103,7 @@ func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{36}
+	return file_api_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadRecordResponse) GetRecord() *Record {
@@ -3058,7 +3138,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3070,7 +3150,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3083,7 +3163,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{37}
+	return file_api_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SubscribeRequest) GetAdd() []*ReadRequest {
@@ -3110,7 +3190,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3202,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3215,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{38}
+	return file_api_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SubscribeEvent {
@@ -3159,7 +3239,7 @@ type SubscribeEvent struct {
 
 func (x *SubscribeEvent) Reset() {
 	*x = SubscribeEvent{}
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3251,7 @@ func (x *SubscribeEvent) String() string {
 func (*SubscribeEvent) ProtoMessage() {}
 
 func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3264,7 @@ func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEvent.ProtoReflect.Descriptor instead.
 func (*SubscribeEvent) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{39}
+	return file_api_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SubscribeEvent) GetGroup() string {
@@ -3242,7 +3322,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3334,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3347,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{40}
+	return file_api_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CommandRequest) GetGroup() string {
@@ -3448,7 +3528,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3540,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3553,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{41}
+	return file_api_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Restore) GetId() []byte {
@@ -3516,7 +3596,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +3608,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +3621,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{42}
+	return file_api_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RestoreStatus) GetId() []byte {
@@ -3576,7 +3656,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +3668,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +3681,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{43}
+	return file_api_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Skip) GetToOffset() uint64 {
@@ -3622,7 +3702,7 @@ type Truncate struct {
 
 func (x *Truncate) Reset() {
 	*x = Truncate{}
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3634,7 +3714,7 @@ func (x *Truncate) String() string {
 func (*Truncate) ProtoMessage() {}
 
 func (x *Truncate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3647,7 +3727,7 @@ func (x *Truncate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Truncate.ProtoReflect.Descriptor instead.
 func (*Truncate) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{44}
+	return file_api_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Truncate) GetBeforeOffset() uint64 {
@@ -3681,7 +3761,7 @@ type SetCursor struct {
 
 func (x *SetCursor) Reset() {
 	*x = SetCursor{}
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3693,7 +3773,7 @@ func (x *SetCursor) String() string {
 func (*SetCursor) ProtoMessage() {}
 
 func (x *SetCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3706,7 +3786,7 @@ func (x *SetCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursor.ProtoReflect.Descriptor instead.
 func (*SetCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{45}
+	return file_api_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetCursor) GetName() string {
@@ -3746,7 +3826,7 @@ type DeleteCursor struct {
 
 func (x *DeleteCursor) Reset() {
 	*x = DeleteCursor{}
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3838,7 @@ func (x *DeleteCursor) String() string {
 func (*DeleteCursor) ProtoMessage() {}
 
 func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3851,7 @@ func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursor.ProtoReflect.Descriptor instead.
 func (*DeleteCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{46}
+	return file_api_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DeleteCursor) GetName() string {
@@ -3795,7 +3875,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +3887,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +3900,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{47}
+	return file_api_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -3848,7 +3928,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3860,7 +3940,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3873,7 +3953,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{48}
+	return file_api_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -3906,7 +3986,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_log_proto_msgTypes[49]
+	mi := &file_api_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3918,7 +3998,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[49]
+	mi := &file_api_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3931,7 +4011,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{49}
+	return file_api_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Retention) GetUseClusterDefault() bool {
@@ -3980,7 +4060,7 @@ type GetGroupRequest struct {
 
 func (x *GetGroupRequest) Reset() {
 	*x = GetGroupRequest{}
-	mi := &file_api_log_proto_msgTypes[50]
+	mi := &file_api_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3992,7 +4072,7 @@ func (x *GetGroupRequest) String() string {
 func (*GetGroupRequest) ProtoMessage() {}
 
 func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[50]
+	mi := &file_api_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4005,7 +4085,7 @@ func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{50}
+	return file_api_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetGroupRequest) GetGroup() string {
@@ -4039,7 +4119,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_api_log_proto_msgTypes[51]
+	mi := &file_api_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4051,7 +4131,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[51]
+	mi := &file_api_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4064,7 +4144,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{51}
+	return file_api_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Cursor) GetName() string {
@@ -4121,7 +4201,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_log_proto_msgTypes[52]
+	mi := &file_api_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4133,7 +4213,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[52]
+	mi := &file_api_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4146,7 +4226,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{52}
+	return file_api_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -4377,7 +4457,11 @@ const file_api_log_proto_rawDesc = "" +
 	"\x0foriginal_offset\x18\x12 \x01(\x04H\x02R\x0eoriginalOffset\x88\x01\x01B\x12\n" +
 	"\x10_corrects_offsetB\r\n" +
 	"\v_size_bytesB\x12\n" +
-	"\x10_original_offset\"m\n" +
+	"\x10_original_offset\"w\n" +
+	"\x0eImportLocation\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\fR\x06source\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12+\n" +
+	"\x11entry_fingerprint\x18\x03 \x01(\x06R\x10entryFingerprint\"m\n" +
 	"\x0eStreamPosition\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
 	"\x0fprevious_digest\x18\x02 \x01(\fR\x0epreviousDigest\x12\x16\n" +
@@ -4464,7 +4548,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\x17.sidelog.v1.ImportCheckR\x05files\x12(\n" +
 	"\x10max_record_bytes\x18\x02 \x01(\x04R\x0emaxRecordBytes\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\xfe\x03\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\xe6\x04\n" +
 	"\vImportCheck\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.sidelog.v1.ImportCheck.StateR\x05state\x122\n" +
 	"\x06result\x18\x02 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x121\n" +
@@ -4473,7 +4557,10 @@ const file_api_log_proto_rawDesc = "" +
 	"\rlatest_offset\x18\x05 \x01(\x04H\x00R\flatestOffset\x88\x01\x01\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\fR\x06digest\x12B\n" +
 	"\x10same_fingerprint\x18\a \x01(\v2\x17.sidelog.v1.ImportCheckR\x0fsameFingerprint\x12\x19\n" +
-	"\blacks_id\x18\b \x01(\bR\alacksId\"\x87\x01\n" +
+	"\blacks_id\x18\b \x01(\bR\alacksId\x12?\n" +
+	"\rlast_location\x18\n" +
+	" \x01(\v2\x1a.sidelog.v1.ImportLocationR\flastLocation\x12%\n" +
+	"\x0elacks_location\x18\v \x01(\bR\rlacksLocation\"\x87\x01\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_MISSING\x10\x00\x12\x0f\n" +
 	"\vSTATE_SAVED\x10\x01\x12\x19\n" +
@@ -4717,7 +4804,7 @@ func file_api_log_proto_rawDescGZIP() []byte {
 }
 
 var file_api_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_api_log_proto_goTypes = []any{
 	(Consistency)(0),             // 0: sidelog.v1.Consistency
 	(ImportCheck_State)(0),       // 1: sidelog.v1.ImportCheck.State
@@ -4725,144 +4812,146 @@ var file_api_log_proto_goTypes = []any{
 	(*Producer)(nil),             // 3: sidelog.v1.Producer
 	(*AppendOptions)(nil),        // 4: sidelog.v1.AppendOptions
 	(*ImportFile)(nil),           // 5: sidelog.v1.ImportFile
-	(*StreamPosition)(nil),       // 6: sidelog.v1.StreamPosition
-	(*StreamRun)(nil),            // 7: sidelog.v1.StreamRun
-	(*AppendRequest)(nil),        // 8: sidelog.v1.AppendRequest
-	(*AppendResponse)(nil),       // 9: sidelog.v1.AppendResponse
-	(*AppendRequests)(nil),       // 10: sidelog.v1.AppendRequests
-	(*AppendResponses)(nil),      // 11: sidelog.v1.AppendResponses
-	(*UploadRequest)(nil),        // 12: sidelog.v1.UploadRequest
-	(*UploadHeader)(nil),         // 13: sidelog.v1.UploadHeader
-	(*UploadFinish)(nil),         // 14: sidelog.v1.UploadFinish
-	(*UploadCommit)(nil),         // 15: sidelog.v1.UploadCommit
-	(*UploadResponse)(nil),       // 16: sidelog.v1.UploadResponse
-	(*UploadReady)(nil),          // 17: sidelog.v1.UploadReady
-	(*UploadStaged)(nil),         // 18: sidelog.v1.UploadStaged
-	(*LookupKeyRequest)(nil),     // 19: sidelog.v1.LookupKeyRequest
-	(*LookupKeyResponse)(nil),    // 20: sidelog.v1.LookupKeyResponse
-	(*CheckImportRequest)(nil),   // 21: sidelog.v1.CheckImportRequest
-	(*ImportQuery)(nil),          // 22: sidelog.v1.ImportQuery
-	(*CheckImportResponse)(nil),  // 23: sidelog.v1.CheckImportResponse
-	(*ImportCheck)(nil),          // 24: sidelog.v1.ImportCheck
-	(*LookupStreamRequest)(nil),  // 25: sidelog.v1.LookupStreamRequest
-	(*LookupStreamResponse)(nil), // 26: sidelog.v1.LookupStreamResponse
-	(*ListKeysRequest)(nil),      // 27: sidelog.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),     // 28: sidelog.v1.ListKeysResponse
-	(*LeaderHistory)(nil),        // 29: sidelog.v1.LeaderHistory
-	(*KeptLog)(nil),              // 30: sidelog.v1.KeptLog
-	(*SavedKey)(nil),             // 31: sidelog.v1.SavedKey
-	(*Record)(nil),               // 32: sidelog.v1.Record
-	(*ReadRequest)(nil),          // 33: sidelog.v1.ReadRequest
-	(*ReadResponse)(nil),         // 34: sidelog.v1.ReadResponse
-	(*FindOffsetRequest)(nil),    // 35: sidelog.v1.FindOffsetRequest
-	(*FindOffsetResponse)(nil),   // 36: sidelog.v1.FindOffsetResponse
-	(*ReadRecordRequest)(nil),    // 37: sidelog.v1.ReadRecordRequest
-	(*ReadRecordResponse)(nil),   // 38: sidelog.v1.ReadRecordResponse
-	(*SubscribeRequest)(nil),     // 39: sidelog.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),    // 40: sidelog.v1.SubscribeResponse
-	(*SubscribeEvent)(nil),       // 41: sidelog.v1.SubscribeEvent
-	(*CommandRequest)(nil),       // 42: sidelog.v1.CommandRequest
-	(*Restore)(nil),              // 43: sidelog.v1.Restore
-	(*RestoreStatus)(nil),        // 44: sidelog.v1.RestoreStatus
-	(*Skip)(nil),                 // 45: sidelog.v1.Skip
-	(*Truncate)(nil),             // 46: sidelog.v1.Truncate
-	(*SetCursor)(nil),            // 47: sidelog.v1.SetCursor
-	(*DeleteCursor)(nil),         // 48: sidelog.v1.DeleteCursor
-	(*Fence)(nil),                // 49: sidelog.v1.Fence
-	(*Seal)(nil),                 // 50: sidelog.v1.Seal
-	(*Retention)(nil),            // 51: sidelog.v1.Retention
-	(*GetGroupRequest)(nil),      // 52: sidelog.v1.GetGroupRequest
-	(*Cursor)(nil),               // 53: sidelog.v1.Cursor
-	(*GroupStatus)(nil),          // 54: sidelog.v1.GroupStatus
-	nil,                          // 55: sidelog.v1.KeptLog.EndOffsetsByTermEntry
-	(*Error)(nil),                // 56: sidelog.v1.Error
-	(*Snapshot)(nil),             // 57: sidelog.v1.Snapshot
+	(*ImportLocation)(nil),       // 6: sidelog.v1.ImportLocation
+	(*StreamPosition)(nil),       // 7: sidelog.v1.StreamPosition
+	(*StreamRun)(nil),            // 8: sidelog.v1.StreamRun
+	(*AppendRequest)(nil),        // 9: sidelog.v1.AppendRequest
+	(*AppendResponse)(nil),       // 10: sidelog.v1.AppendResponse
+	(*AppendRequests)(nil),       // 11: sidelog.v1.AppendRequests
+	(*AppendResponses)(nil),      // 12: sidelog.v1.AppendResponses
+	(*UploadRequest)(nil),        // 13: sidelog.v1.UploadRequest
+	(*UploadHeader)(nil),         // 14: sidelog.v1.UploadHeader
+	(*UploadFinish)(nil),         // 15: sidelog.v1.UploadFinish
+	(*UploadCommit)(nil),         // 16: sidelog.v1.UploadCommit
+	(*UploadResponse)(nil),       // 17: sidelog.v1.UploadResponse
+	(*UploadReady)(nil),          // 18: sidelog.v1.UploadReady
+	(*UploadStaged)(nil),         // 19: sidelog.v1.UploadStaged
+	(*LookupKeyRequest)(nil),     // 20: sidelog.v1.LookupKeyRequest
+	(*LookupKeyResponse)(nil),    // 21: sidelog.v1.LookupKeyResponse
+	(*CheckImportRequest)(nil),   // 22: sidelog.v1.CheckImportRequest
+	(*ImportQuery)(nil),          // 23: sidelog.v1.ImportQuery
+	(*CheckImportResponse)(nil),  // 24: sidelog.v1.CheckImportResponse
+	(*ImportCheck)(nil),          // 25: sidelog.v1.ImportCheck
+	(*LookupStreamRequest)(nil),  // 26: sidelog.v1.LookupStreamRequest
+	(*LookupStreamResponse)(nil), // 27: sidelog.v1.LookupStreamResponse
+	(*ListKeysRequest)(nil),      // 28: sidelog.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),     // 29: sidelog.v1.ListKeysResponse
+	(*LeaderHistory)(nil),        // 30: sidelog.v1.LeaderHistory
+	(*KeptLog)(nil),              // 31: sidelog.v1.KeptLog
+	(*SavedKey)(nil),             // 32: sidelog.v1.SavedKey
+	(*Record)(nil),               // 33: sidelog.v1.Record
+	(*ReadRequest)(nil),          // 34: sidelog.v1.ReadRequest
+	(*ReadResponse)(nil),         // 35: sidelog.v1.ReadResponse
+	(*FindOffsetRequest)(nil),    // 36: sidelog.v1.FindOffsetRequest
+	(*FindOffsetResponse)(nil),   // 37: sidelog.v1.FindOffsetResponse
+	(*ReadRecordRequest)(nil),    // 38: sidelog.v1.ReadRecordRequest
+	(*ReadRecordResponse)(nil),   // 39: sidelog.v1.ReadRecordResponse
+	(*SubscribeRequest)(nil),     // 40: sidelog.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 41: sidelog.v1.SubscribeResponse
+	(*SubscribeEvent)(nil),       // 42: sidelog.v1.SubscribeEvent
+	(*CommandRequest)(nil),       // 43: sidelog.v1.CommandRequest
+	(*Restore)(nil),              // 44: sidelog.v1.Restore
+	(*RestoreStatus)(nil),        // 45: sidelog.v1.RestoreStatus
+	(*Skip)(nil),                 // 46: sidelog.v1.Skip
+	(*Truncate)(nil),             // 47: sidelog.v1.Truncate
+	(*SetCursor)(nil),            // 48: sidelog.v1.SetCursor
+	(*DeleteCursor)(nil),         // 49: sidelog.v1.DeleteCursor
+	(*Fence)(nil),                // 50: sidelog.v1.Fence
+	(*Seal)(nil),                 // 51: sidelog.v1.Seal
+	(*Retention)(nil),            // 52: sidelog.v1.Retention
+	(*GetGroupRequest)(nil),      // 53: sidelog.v1.GetGroupRequest
+	(*Cursor)(nil),               // 54: sidelog.v1.Cursor
+	(*GroupStatus)(nil),          // 55: sidelog.v1.GroupStatus
+	nil,                          // 56: sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	(*Error)(nil),                // 57: sidelog.v1.Error
+	(*Snapshot)(nil),             // 58: sidelog.v1.Snapshot
 }
 var file_api_log_proto_depIdxs = []int32{
 	3,  // 0: sidelog.v1.AppendOptions.producer:type_name -> sidelog.v1.Producer
 	5,  // 1: sidelog.v1.AppendOptions.import_file:type_name -> sidelog.v1.ImportFile
-	6,  // 2: sidelog.v1.AppendOptions.stream:type_name -> sidelog.v1.StreamPosition
+	7,  // 2: sidelog.v1.AppendOptions.stream:type_name -> sidelog.v1.StreamPosition
 	2,  // 3: sidelog.v1.AppendRequest.records:type_name -> sidelog.v1.NewRecord
 	4,  // 4: sidelog.v1.AppendRequest.options:type_name -> sidelog.v1.AppendOptions
-	56, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
-	8,  // 6: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
-	9,  // 7: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
-	13, // 8: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
-	14, // 9: sidelog.v1.UploadRequest.finish:type_name -> sidelog.v1.UploadFinish
-	15, // 10: sidelog.v1.UploadRequest.commit:type_name -> sidelog.v1.UploadCommit
+	57, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
+	9,  // 6: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
+	10, // 7: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
+	14, // 8: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
+	15, // 9: sidelog.v1.UploadRequest.finish:type_name -> sidelog.v1.UploadFinish
+	16, // 10: sidelog.v1.UploadRequest.commit:type_name -> sidelog.v1.UploadCommit
 	4,  // 11: sidelog.v1.UploadHeader.options:type_name -> sidelog.v1.AppendOptions
-	17, // 12: sidelog.v1.UploadResponse.ready:type_name -> sidelog.v1.UploadReady
-	18, // 13: sidelog.v1.UploadResponse.staged:type_name -> sidelog.v1.UploadStaged
-	9,  // 14: sidelog.v1.UploadResponse.result:type_name -> sidelog.v1.AppendResponse
-	9,  // 15: sidelog.v1.LookupKeyResponse.result:type_name -> sidelog.v1.AppendResponse
-	22, // 16: sidelog.v1.CheckImportRequest.files:type_name -> sidelog.v1.ImportQuery
+	18, // 12: sidelog.v1.UploadResponse.ready:type_name -> sidelog.v1.UploadReady
+	19, // 13: sidelog.v1.UploadResponse.staged:type_name -> sidelog.v1.UploadStaged
+	10, // 14: sidelog.v1.UploadResponse.result:type_name -> sidelog.v1.AppendResponse
+	10, // 15: sidelog.v1.LookupKeyResponse.result:type_name -> sidelog.v1.AppendResponse
+	23, // 16: sidelog.v1.CheckImportRequest.files:type_name -> sidelog.v1.ImportQuery
 	5,  // 17: sidelog.v1.ImportQuery.file:type_name -> sidelog.v1.ImportFile
-	24, // 18: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
-	54, // 19: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
+	25, // 18: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
+	55, // 19: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
 	1,  // 20: sidelog.v1.ImportCheck.state:type_name -> sidelog.v1.ImportCheck.State
-	9,  // 21: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
+	10, // 21: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
 	5,  // 22: sidelog.v1.ImportCheck.saved_as:type_name -> sidelog.v1.ImportFile
-	24, // 23: sidelog.v1.ImportCheck.same_fingerprint:type_name -> sidelog.v1.ImportCheck
-	7,  // 24: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
-	7,  // 25: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
-	31, // 26: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
-	54, // 27: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
-	30, // 28: sidelog.v1.ListKeysResponse.kept_logs:type_name -> sidelog.v1.KeptLog
-	29, // 29: sidelog.v1.ListKeysResponse.leader_history:type_name -> sidelog.v1.LeaderHistory
-	55, // 30: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
-	0,  // 31: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
-	32, // 32: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
-	0,  // 33: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
-	0,  // 34: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
-	32, // 35: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
-	33, // 36: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
-	41, // 37: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
-	34, // 38: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
-	56, // 39: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
-	46, // 40: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
-	47, // 41: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
-	48, // 42: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
-	49, // 43: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
-	50, // 44: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
-	51, // 45: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
-	45, // 46: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
-	43, // 47: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
-	0,  // 48: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
-	53, // 49: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
-	57, // 50: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
-	51, // 51: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
-	44, // 52: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
-	8,  // 53: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
-	10, // 54: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
-	12, // 55: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
-	19, // 56: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
-	21, // 57: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
-	25, // 58: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
-	27, // 59: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
-	33, // 60: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
-	35, // 61: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
-	37, // 62: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
-	39, // 63: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
-	42, // 64: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
-	52, // 65: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
-	9,  // 66: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
-	11, // 67: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
-	16, // 68: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
-	20, // 69: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
-	23, // 70: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
-	26, // 71: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
-	28, // 72: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
-	34, // 73: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
-	36, // 74: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
-	38, // 75: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
-	40, // 76: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
-	54, // 77: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
-	54, // 78: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
-	66, // [66:79] is the sub-list for method output_type
-	53, // [53:66] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	25, // 23: sidelog.v1.ImportCheck.same_fingerprint:type_name -> sidelog.v1.ImportCheck
+	6,  // 24: sidelog.v1.ImportCheck.last_location:type_name -> sidelog.v1.ImportLocation
+	8,  // 25: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
+	8,  // 26: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
+	32, // 27: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
+	55, // 28: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
+	31, // 29: sidelog.v1.ListKeysResponse.kept_logs:type_name -> sidelog.v1.KeptLog
+	30, // 30: sidelog.v1.ListKeysResponse.leader_history:type_name -> sidelog.v1.LeaderHistory
+	56, // 31: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	0,  // 32: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
+	33, // 33: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
+	0,  // 34: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
+	0,  // 35: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
+	33, // 36: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
+	34, // 37: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
+	42, // 38: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
+	35, // 39: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
+	57, // 40: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
+	47, // 41: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
+	48, // 42: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
+	49, // 43: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
+	50, // 44: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
+	51, // 45: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
+	52, // 46: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
+	46, // 47: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
+	44, // 48: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
+	0,  // 49: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
+	54, // 50: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
+	58, // 51: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
+	52, // 52: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
+	45, // 53: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
+	9,  // 54: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
+	11, // 55: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
+	13, // 56: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
+	20, // 57: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
+	22, // 58: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
+	26, // 59: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
+	28, // 60: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
+	34, // 61: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
+	36, // 62: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
+	38, // 63: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
+	40, // 64: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
+	43, // 65: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
+	53, // 66: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
+	10, // 67: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
+	12, // 68: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
+	17, // 69: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
+	21, // 70: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
+	24, // 71: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
+	27, // 72: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
+	29, // 73: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
+	35, // 74: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
+	37, // 75: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
+	39, // 76: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
+	41, // 77: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
+	55, // 78: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
+	55, // 79: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
+	67, // [67:80] is the sub-list for method output_type
+	54, // [54:67] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_log_proto_init() }
@@ -4873,23 +4962,23 @@ func file_api_log_proto_init() {
 	file_api_error_proto_init()
 	file_api_log_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[3].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[10].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[11].OneofWrappers = []any{
 		(*UploadRequest_Header)(nil),
 		(*UploadRequest_Data)(nil),
 		(*UploadRequest_Finish)(nil),
 		(*UploadRequest_Commit)(nil),
 	}
-	file_api_log_proto_msgTypes[11].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[14].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[15].OneofWrappers = []any{
 		(*UploadResponse_Ready)(nil),
 		(*UploadResponse_Staged)(nil),
 		(*UploadResponse_Result)(nil),
 	}
-	file_api_log_proto_msgTypes[20].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[26].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[30].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[40].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[21].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[23].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[41].OneofWrappers = []any{
 		(*CommandRequest_Truncate)(nil),
 		(*CommandRequest_SetCursor)(nil),
 		(*CommandRequest_DeleteCursor)(nil),
@@ -4899,14 +4988,14 @@ func file_api_log_proto_init() {
 		(*CommandRequest_Skip)(nil),
 		(*CommandRequest_Restore)(nil),
 	}
-	file_api_log_proto_msgTypes[52].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_log_proto_rawDesc), len(file_api_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,14 +14,14 @@ import (
 // hasConflictByName reports whether only the name of a file without an ID ties it to the record in conflict.
 func (f *plannedFile) hasConflictByName() bool {
 	saved := f.check.SavedAs
-	return f.ID == "" && saved != nil && !bytes.Equal(saved.Source, f.identity.Source) && !f.wasMovedFrom(saved)
+	return f.ID == "" && saved != nil && !bytes.Equal(saved.Source, f.identity.Source) && !f.wasMovedFrom(f.check)
 }
 
 // findOriginalOffset returns the offset of the first record of a file in conflict, or nil if that is unknown.
 func (f *plannedFile) findOriginalOffset() *uint64 {
 	earlier := f.check
 	if f.hasConflictByName() {
-		if edited := earlier.SameFingerprint; edited != nil && !bytes.Equal(edited.Digest, f.result.Digest) && f.wasMovedFrom(edited.SavedAs) {
+		if edited := earlier.SameFingerprint; edited != nil && !bytes.Equal(edited.Digest, f.result.Digest) && f.wasMovedFrom(edited) {
 			earlier = edited
 		} else if earlier.SavedAs.SharesName {
 			return nil

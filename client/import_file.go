@@ -36,8 +36,8 @@ type plannedFile struct {
 	uploadID []byte
 	// dependsOnList is set if other files of the list affect identity.
 	dependsOnList bool
-	// lacksID is set for a duplicate whose ID the group has yet to store. Its turn does that, and sends no bytes.
-	lacksID bool
+	// lacksID is set for a duplicate whose ID the group has yet to store, and lacksLocation likewise for its path or inode. Its turn does that, and sends no bytes.
+	lacksID, lacksLocation bool
 	// isHashed is set once result.Digest comes from the source, and not from a record with the same SHA-256.
 	isHashed bool
 	// isUnknown is set once a turn has failed with an unknown outcome.
@@ -131,8 +131,8 @@ func (f *plannedFile) inspect(ctx context.Context) error {
 		if err != nil {
 			return newOpenError(err)
 		}
-		f.identity.Fingerprint, f.identity.SourceVersion = id.Fingerprint, id.Version
-		f.identity.EntryFingerprint, f.identity.HasHardLinks = id.EntryFingerprint, id.HasHardLinks
+		f.setFingerprints(id)
+		f.identity.SourceVersion = id.Version
 	} else {
 		f.identity.SourceVersion = sourceid.HashETag(info.Version)
 	}
@@ -174,14 +174,21 @@ func (f *plannedFile) mergeListing(later *plannedFile) error {
 	return nil
 }
 
-// wasMovedFrom reports whether the file is the saved one under another path. That the
+// wasMovedFrom reports whether the file is the one of check's record under another path. That the
 // former path is missing proves nothing without a fingerprint, since it may be another host's.
-func (f *plannedFile) wasMovedFrom(saved *api.ImportFile) bool {
+func (f *plannedFile) wasMovedFrom(check *api.ImportCheck) bool {
+	saved, location := check.SavedAs, check.LastLocation
 	source, fingerprint := string(saved.GetSource()), saved.GetFingerprint()
-	if !filepath.IsAbs(source) || f.identity.Fingerprint == 0 || fingerprint != f.identity.Fingerprint && (fingerprint != 0 || f.ID != "") {
+	switch {
+	case !filepath.IsAbs(source) || f.identity.Fingerprint == 0 || f.identity.HasHardLinks:
 		return false
-	}
-	if saved.HasHardLinks || f.identity.HasHardLinks || saved.EntryFingerprint != 0 && saved.EntryFingerprint != f.identity.EntryFingerprint {
+	case location != nil:
+		if fingerprint = location.Fingerprint; !f.hasInodeOf(location) && !f.hasPathOf(location) {
+			return false
+		}
+	case fingerprint != f.identity.Fingerprint && (fingerprint != 0 || f.ID != ""):
+		return false
+	case saved.HasHardLinks || saved.EntryFingerprint != 0 && saved.EntryFingerprint != f.identity.EntryFingerprint:
 		return false // It may be another link.
 	}
 	_, err := os.Stat(source)
@@ -204,6 +211,8 @@ func (f *plannedFile) isSaved() bool   { return f.check.GetState() == api.Import
 func (f *plannedFile) isMissing() bool { return f.result.Err == nil && !f.result.Duplicate }
 func (f *plannedFile) isInline() bool  { return f.result.SizeBytes < api.SideloadThresholdBytes }
 func (f *plannedFile) hasSHA256() bool { return len(f.SHA256) > 0 }
+
+func (f *plannedFile) lacksIdentity() bool { return f.lacksID || f.lacksLocation }
 
 // buildSettings includes the key, unless digest is nil. A node derives the same key from importFile.
 func (f *plannedFile) buildSettings(digest []byte) appendSettings {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -169,14 +170,20 @@ func (f *plannedFile) isFurtherLink(saved *api.ImportFile, savedCount uint32) bo
 	return f.Copy != nil || f.ID != "" || f.isSameFile(string(saved.GetSource())) && (saved.GetLinkIndex() == 0 || savedCount > saved.GetLinkIndex())
 }
 
-// findRenamedFiles leaves it to acceptMovedFiles to decide on a missing file whose inode and
-// bytes were saved under another name. A further link to a saved file stays missing.
+// findRenamedFiles leaves it to acceptMovedFiles to decide on a missing file whose inode and bytes were saved under another
+// name, and on a file at the last path of a record with its bytes. A further link to a saved file stays missing.
 func findRenamedFiles(files []*plannedFile) {
 	savedCounts := assignLinkIndexes(files)
 	renamed := selectFiles(files, func(f *plannedFile) bool {
 		saved := f.check.SameFingerprint
-		return saved != nil && f.check.State == api.ImportCheck_STATE_MISSING && bytes.Equal(saved.Digest, f.result.Digest) &&
-			!f.isFurtherLink(saved.SavedAs, savedCounts[f.identity.EntryFingerprint])
+		if saved == nil || !bytes.Equal(saved.Digest, f.result.Digest) {
+			return false
+		}
+		if f.check.State == api.ImportCheck_STATE_MISSING {
+			return !f.isFurtherLink(saved.SavedAs, savedCounts[f.identity.EntryFingerprint])
+		}
+		hasOtherRecord := f.check.State == api.ImportCheck_STATE_OTHER_SOURCE && !f.wasMovedFrom(f.check) || f.hasConflictByName()
+		return hasOtherRecord && f.hasPathOf(saved.LastLocation) && f.wasMovedFrom(saved)
 	})
 	for _, file := range renamed {
 		file.check.SameFingerprint.LatestOffset = file.check.LatestOffset
@@ -198,24 +205,37 @@ func acceptMovedFiles(files []*plannedFile, jobID string) {
 		if isMissing(file) {
 			return
 		}
-		if file.check.State == api.ImportCheck_STATE_OTHER_SOURCE && file.wasMovedFrom(file.check.SavedAs) {
+		if file.check.State == api.ImportCheck_STATE_OTHER_SOURCE && file.wasMovedFrom(file.check) {
 			file.check.State, file.result.MovedFrom = api.ImportCheck_STATE_SAVED, string(file.check.SavedAs.Source)
 		}
 	}
 }
 
-// checkDistinctRecords keeps two IDs from standing for one record that was saved without an ID.
+// checkDistinctRecords keeps one record from standing for two files. Both are ambiguous, because either one alone would be a duplicate.
 func checkDistinctRecords(files []*plannedFile) {
 	owners := make(map[uint64]*plannedFile)
-	for _, file := range selectFiles(files, func(f *plannedFile) bool { return f.ID != "" && f.isSaved() }) {
-		offset := file.check.Result.GetOffset()
-		if owner := owners[offset]; owner != nil {
-			file.check.State = api.ImportCheck_STATE_AMBIGUOUS
-			file.check.Reason = fmt.Sprintf("file %.140q is ambiguous: the record at offset %d may be this file or %.140q", file.ID, offset, owner.ID)
-			owner.check.LacksId = false // Storing either ID would make the other file a missing one in the next run.
-		}
-		owners[offset] = file
+	setAmbiguous := func(file, other *plannedFile) {
+		file.check.State, file.result.MovedFrom = api.ImportCheck_STATE_AMBIGUOUS, ""
+		file.check.Reason = fmt.Sprintf("file %.140q is ambiguous: the record at offset %d may be this file or %.512q",
+			file.identity.Name, file.check.Result.GetOffset(), cmp.Or(other.ID, other.Path))
 	}
+	for _, file := range selectFiles(files, (*plannedFile).isSaved) {
+		offset := file.check.Result.GetOffset()
+		owner := owners[offset]
+		if owner != nil && file.isDistinctFrom(owner) {
+			setAmbiguous(file, owner)
+			setAmbiguous(owner, file)
+		}
+		if owner == nil || file.ID != "" {
+			owners[offset] = file
+		}
+	}
+}
+
+// isDistinctFrom is false for two listings of one directory entry, as through a bind mount, unless both have an ID.
+func (f *plannedFile) isDistinctFrom(other *plannedFile) bool {
+	hasSameEntry := f.identity.EntryFingerprint != 0 && f.identity.EntryFingerprint == other.identity.EntryFingerprint && !f.identity.HasHardLinks
+	return f.ID != "" && other.ID != "" || !hasSameEntry && !bytes.Equal(f.identity.Source, other.identity.Source)
 }
 
 // checkSharedName replaces the checks that the leader omits for a shared name.

@@ -160,6 +160,10 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 	if err := g.prepareFiles(ctx, selectFiles(files, func(f *plannedFile) bool { return !f.hasSHA256() })); err != nil {
 		return err
 	}
+	localFiles := selectFiles(files, func(f *plannedFile) bool { return f.identity.Fingerprint == 0 && f.Source == nil && f.Store == nil })
+	if err := runOnFiles(ctx, localFiles, g.inspectionSlots, (*plannedFile).readFingerprints); err != nil {
+		return err
+	}
 	if err := g.query(ctx, files); api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND && g.options.HashAll {
 		// No file is saved, and the caller may intend to create the group.
 		return cmp.Or(g.prepareFiles(ctx, selectFiles(files, (*plannedFile).hasSHA256)), err)
@@ -171,7 +175,7 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 		return err
 	}
 	unhashed := selectFiles(files, func(f *plannedFile) bool { return f.result.Digest == nil })
-	uninspected := selectFiles(files, func(f *plannedFile) bool { return f.info == nil })
+	uninspected := selectFiles(files, func(f *plannedFile) bool { return f.identity.Fingerprint == 0 })
 	if err := g.prepareFiles(ctx, selectFiles(files, func(f *plannedFile) bool { return f.hasSHA256() && !f.isSaved() })); err != nil {
 		return err
 	}
@@ -184,9 +188,9 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 	if err := g.hashFiles(ctx, selectFiles(files, func(f *plannedFile) bool { return f.check.SameFingerprint != nil })); err != nil {
 		return err
 	}
-	// The bytes of a missing file matter only if they may have been saved before cluster version 2.
+	// The bytes of a missing file matter only if they may have been saved before cluster version 2, or under another name.
 	if err := g.query(ctx, selectFiles(unhashed, func(f *plannedFile) bool {
-		return f.result.Digest != nil && (g.hashesAll() || f.check.State != api.ImportCheck_STATE_MISSING)
+		return f.result.Digest != nil && (g.hashesAll() || f.check.State != api.ImportCheck_STATE_MISSING || f.check.SameFingerprint != nil)
 	})); err != nil {
 		return err
 	}
@@ -204,6 +208,7 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 		return err
 	}
 	files = selectValidFiles(files)
+	ignoreVacatedPaths(files)
 	findRenamedFiles(files)
 	acceptMovedFiles(files, g.options.JobID)
 	checkDistinctRecords(files)
@@ -211,6 +216,7 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 		checkSharedName(sameName, g.options.JobID)
 		checkLinkedFile(sameName, g.options.JobID)
 	}
+	keepAmbiguousLocations(files)
 	if err := g.markSharedNames(ctx, files); err != nil {
 		return err
 	}
@@ -236,7 +242,7 @@ func (g *groupPlan) queryUnlistedCopies(ctx context.Context, files []*plannedFil
 		return nil
 	}
 	owners := make(map[copyKey]*plannedFile)
-	moved := selectFiles(pending, func(f *plannedFile) bool { return f.wasMovedFrom(f.check.SavedAs) })
+	moved := selectFiles(pending, func(f *plannedFile) bool { return f.wasMovedFrom(f.check) })
 	for _, file := range slices.Concat(moved, selectFiles(files, (*plannedFile).isSavedFromSource)) {
 		owners[makeKey(file, file.check.SavedAs.GetCopy())] = file
 	}
@@ -286,7 +292,7 @@ func (g *groupPlan) removeListedAliases(ctx context.Context, files []*plannedFil
 	names := groupByName(slices.DeleteFunc(slices.Clone(files), func(f *plannedFile) bool { return f.ID != "" }))
 	hasListedRecord := func(f *plannedFile) bool {
 		saved := f.check.SavedAs
-		return f.ID != "" && f.check.State == api.ImportCheck_STATE_OTHER_SOURCE && !f.wasMovedFrom(saved) &&
+		return f.ID != "" && f.check.State == api.ImportCheck_STATE_OTHER_SOURCE && !f.wasMovedFrom(f.check) &&
 			hasCopy(names[string(saved.GetName())], f.result.Digest, saved.GetCopy())
 	}
 	// A record from before cluster version 2 has no name to compare.
@@ -446,5 +452,6 @@ func (g *groupPlan) setResult(file *plannedFile) {
 		result.Err = file.setSize(int64(*check.SavedAs.SizeBytes))
 		result.Duplicate = result.Err == nil
 	}
-	file.lacksID = result.Err == nil && file.isSaved() && check.LacksId && g.limits.clusterVersion >= addedIDVersion
+	canStore := result.Err == nil && file.isSaved() && g.limits.clusterVersion >= addedIDVersion
+	file.lacksID, file.lacksLocation = canStore && check.LacksId, canStore && check.LacksLocation
 }

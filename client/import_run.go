@@ -76,7 +76,7 @@ func (g *groupRun) listPending() {
 		switch {
 		case file.result.Err != nil:
 			return
-		case file.result.Duplicate && !file.lacksID:
+		case file.result.Duplicate && !file.lacksIdentity():
 			file.reportDone()
 		default:
 			g.pending = append(g.pending, file)
@@ -154,9 +154,9 @@ func (g *groupRun) finishFiles(groupError error, isDryRun bool) {
 	if !isDryRun {
 		assignUnreadCopies(g.distinct)
 		for _, file := range g.distinct {
-			if file.lacksID && !file.isDone {
+			if file.lacksIdentity() && !file.isDone {
 				file.result.AppendResult, file.result.MovedFrom = AppendResult{}, ""
-				file.dependsOnList = false // ImportResult.Copy would remove the aliases by which a rerun finds the record.
+				file.dependsOnList = file.dependsOnList && !file.lacksID // ImportResult.Copy would remove the aliases by which a rerun finds the record.
 			}
 		}
 	}

@@ -17,7 +17,7 @@ func (f *plannedFile) runTurn(ctx context.Context, turn *importTurn) error {
 	if err := cmp.Or(f.plan.client.checkContext(ctx, nil), turn.checkEarlierFiles()); err != nil {
 		return err
 	}
-	if f.lacksID {
+	if f.lacksIdentity() {
 		turn.setAdmitted(true)
 		return f.addID(ctx)
 	}
@@ -41,7 +41,7 @@ func (f *plannedFile) runTurn(ctx context.Context, turn *importTurn) error {
 	return nil
 }
 
-// addID stores the file's ID for the record that the check has found.
+// addID stores the file's ID and location for the record that the check has found.
 func (f *plannedFile) addID(ctx context.Context) error {
 	group, request := f.plan.group, f.plan.buildCheckRequest([]*plannedFile{f})
 	request.Files[0].AddIdAtOffset = new(f.result.Offset)
@@ -49,7 +49,7 @@ func (f *plannedFile) addID(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if check := response.Files[0]; check.State != api.ImportCheck_STATE_SAVED || check.LacksId {
+	if check := response.Files[0]; f.lacksID && (check.State != api.ImportCheck_STATE_SAVED || check.LacksId) {
 		return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "cannot add the ID %.140q to the record at offset %d: %s",
 			f.ID, f.result.Offset, cmp.Or(check.Reason, "another import has changed its identity since the check"))
 	}

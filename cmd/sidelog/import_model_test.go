@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -82,7 +83,7 @@ type modelRecord struct {
 	lastPath string
 }
 
-// importModel never changes both the path and the inode of a saved file.
+// importModel never changes both the path and the inode of a file between two imports of it: the manual calls that another file.
 type importModel struct {
 	importFixture
 	random        *rand.Rand
@@ -149,9 +150,8 @@ func (m *importModel) changeFile(file *modelFile) {
 	case 4, 5:
 		m.moveFile(file, file.getName())
 	default:
-		if file.isNew() || file.path == m.records[file.offset].path {
-			m.writeFiles("temporary=" + file.data)
-			m.rename("temporary", file.path)
+		if file.isNew() || file.path == file.confirmed.path {
+			m.replaceFile(file.path, file.data)
 			file.inode = m.makeUnique("i")
 		}
 	}
@@ -161,7 +161,7 @@ func (m *importModel) changeFile(file *modelFile) {
 }
 
 func (m *importModel) moveFile(file *modelFile, name string) {
-	if file.isNew() || file.inode == m.records[file.offset].inode {
+	if file.isNew() || file.inode == file.confirmed.inode {
 		path := m.drawPath(name)
 		m.rename(file.path, path)
 		file.path, m.freePaths = path, append(m.freePaths, file.path)
@@ -248,13 +248,10 @@ func (m *importModel) importFiles(files []*modelFile) {
 			offsets[file] = *offset
 		}
 	}
-	var reportedOffsets []int
-	for _, file := range files {
-		if offset, isReported := offsets[file]; isReported {
-			m.confirmFile(file, offset, corrects)
-			require.NotContains(m.t, reportedOffsets, offset, "one record for two listed files: %s", file.path)
-			reportedOffsets = append(reportedOffsets, offset)
-		}
+	reported := slices.SortedFunc(maps.Keys(offsets), func(a, b *modelFile) int { return offsets[a] - offsets[b] })
+	for index, file := range reported {
+		require.False(m.t, index > 0 && offsets[reported[index-1]] == offsets[file], "one record for two listed files: %s", file.path)
+		m.confirmFile(file, offsets[file], corrects)
 	}
 	require.EqualValues(m.t, len(m.records), m.getGroupStatus(m.group).NextOffset, "unreported record")
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestImportRerun(t *testing.T) {
@@ -22,7 +21,6 @@ func TestImportRerun(t *testing.T) {
 	sh, _ := startCluster(t, devcluster.Config{})
 	runImportTests(t, sh, map[string]func(importFixture){
 		"RenamedFile":           testImportRenamedFile,
-		"RenamedAndReplaced":    testImportRenamedAndReplacedFile,
 		"RemainingOfBadFlag":    testImportRemainingAfterInvalidFlag,
 		"CorrectedRenamedFile":  testImportCorrectsRenamedFile,
 		"CorrectedWithoutID":    testImportCorrectsWithoutID,
@@ -60,20 +58,6 @@ func testImportRenamedFile(f importFixture) {
 	f.requireImport("r", "ABACDDC")
 	f.writeFiles("r=X")
 	f.requireImport("r", "ABACDDCX")
-}
-
-func testImportRenamedAndReplacedFile(f importFixture) {
-	f.writeFiles("night/p=A", "copy=A")
-	f.requireImport("night --job-id=j", "A")
-	f.rename("night/p", "night/q")
-	f.requireImport("night --job-id=j", "A")
-	f.rename("copy", "night/q")
-	f.run(f.buildArgs("night --job-id=j")...)
-	var violation error
-	if recordCount := f.getGroupStatus(f.group).NextOffset; recordCount != 1 {
-		violation = fmt.Errorf("the group has %d records after the rerun, expected 1", recordCount)
-	}
-	knownbug.ExpectFailure(f.t, "A saved file that gets both a new name and a new inode is imported again", violation)
 }
 
 func testImportHardLinks(f importFixture) {

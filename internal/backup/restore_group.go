@@ -144,7 +144,7 @@ func (r *groupRestorer) compareExistingGroup(ctx context.Context, status *api.Gr
 	return nil
 }
 
-// compareImportIDs checks that the group has the backup's unexpired import IDs. They are the only keys that can be added without a record.
+// compareImportIDs checks that the group has the backup's unexpired import IDs and locations. They are the only keys that can be added without a record.
 func (r *groupRestorer) compareImportIDs(ctx context.Context) error {
 	expected, actual := importIDs{}, importIDs{}
 	if err := r.reader.visitKeys(expected.addKeys); err != nil || len(expected) == 0 {
@@ -155,14 +155,14 @@ func (r *groupRestorer) compareImportIDs(ctx context.Context) error {
 	}
 	for hash, id := range expected {
 		if other := actual[hash]; (other.name != id.name || other.offset != id.offset) && time.Since(time.UnixMilli(id.timeUnixMs)) < replica.PinnedKeyLifetime {
-			return fmt.Errorf("its record at offset %d lacks the backup's import ID %.140q", id.offset, id.name)
+			return fmt.Errorf("its record at offset %d lacks the backup's import %s %.140q", id.offset, id.kind, id.name)
 		}
 	}
 	return nil
 }
 
 type importID struct {
-	name       string
+	kind, name string
 	offset     uint64
 	timeUnixMs int64
 }
@@ -176,8 +176,11 @@ func (ids importIDs) addKeys(keys []*api.SavedKey) error {
 		if err != nil {
 			return err
 		}
-		if record.ImportFile.GetNameIsId() {
-			ids[string(record.KeyHash)] = importID{string(record.ImportFile.Name), record.Result.GetOffset(), record.TimeUnixMs}
+		if location := record.ImportLocation; location != nil {
+			name := fmt.Sprintf("%x %s", location.EntryFingerprint, location.Source)
+			ids[string(record.KeyHash)] = importID{"location", name, record.Result.GetOffset(), record.TimeUnixMs}
+		} else if record.ImportFile.GetNameIsId() {
+			ids[string(record.KeyHash)] = importID{"ID", string(record.ImportFile.Name), record.Result.GetOffset(), record.TimeUnixMs}
 		} else {
 			delete(ids, string(record.KeyHash))
 		}

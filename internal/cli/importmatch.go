@@ -22,6 +22,9 @@ type fileMatcher struct {
 	// The maps hold the latest record of each key. byRelativePath has nil for a path that several sources have.
 	byName, byPath, byRelativePath map[string]*pb.KeyRecord
 	byFingerprint                  map[uint64]*pb.KeyRecord
+	// byLastPath and byLastInode index the records by their last locations.
+	byLastPath  map[string]*pb.KeyRecord
+	byLastInode map[uint64]*pb.KeyRecord
 	// corrections holds the latest correction of each original offset.
 	corrections map[uint64]*pb.KeyRecord
 	// directories holds the paths, and their ends, that the names of the records are relative to.
@@ -49,10 +52,11 @@ func (a addedIDs) getID(record *pb.KeyRecord) string {
 
 // matchFiles returns the record of each file, or nil. The result is a duplicate if the file
 // is saved, as far as the manifest tells, and has CODE_UNAVAILABLE if that is unknown.
-func matchFiles(files []*importFile, records []*pb.KeyRecord, ids addedIDs) (matches []*pb.KeyRecord, results []client.ImportResult) {
+func matchFiles(files []*importFile, records []*pb.KeyRecord, ids addedIDs, locations map[uint64]*pb.KeyRecord) (matches []*pb.KeyRecord, results []client.ImportResult) {
 	m := newFileMatcher(records, ids)
+	m.indexLocations(records, locations)
 	matches, results = make([]*pb.KeyRecord, len(files)), make([]client.ImportResult, len(files))
-	for _, find := range []func(*importFile) *pb.KeyRecord{m.findByIdentity, m.findByResolvedPath, m.findByFingerprint, m.findByRelativePath} {
+	for _, find := range []func(*importFile) *pb.KeyRecord{m.findByIdentity, m.findByResolvedPath, m.findByLastInode, m.findByFingerprint, m.findByLastPath, m.findByRelativePath} {
 		for index, file := range files {
 			if matches[index] == nil && len(records) > 0 {
 				matches[index] = m.claimRecord(file, find(file))
@@ -105,6 +109,55 @@ func newFileMatcher(records []*pb.KeyRecord, ids addedIDs) *fileMatcher {
 		}
 	}
 	return m
+}
+
+// indexLocations gives each path and inode to the latest location that has it, unless a record was saved from it since.
+func (m *fileMatcher) indexLocations(records []*pb.KeyRecord, locations map[uint64]*pb.KeyRecord) {
+	m.byLastPath, m.byLastInode = map[string]*pb.KeyRecord{}, map[uint64]*pb.KeyRecord{}
+	getLocationSequence := func(record *pb.KeyRecord) uint64 {
+		if record == nil {
+			return 0
+		}
+		return locations[record.Result.GetOffset()].GetResult().GetSequence()
+	}
+	for _, record := range records {
+		location, sequence := locations[record.Result.GetOffset()].GetImportLocation(), getLocationSequence(record)
+		if location == nil {
+			continue
+		}
+		if path := string(location.Source); sequence > max(m.byPath[path].GetResult().GetSequence(), getLocationSequence(m.byLastPath[path])) {
+			m.byLastPath[path] = record
+		}
+		if inode := location.EntryFingerprint; sequence > max(m.byFingerprint[location.Fingerprint].GetResult().GetSequence(), getLocationSequence(m.byLastInode[inode])) {
+			m.byLastInode[inode] = record
+		}
+	}
+}
+
+func (m *fileMatcher) findByLastInode(file *importFile) *pb.KeyRecord {
+	if len(m.byLastInode) == 0 {
+		return nil
+	}
+	id, err := sourceid.IdentifyFile(file.path)
+	if err != nil || id.HasHardLinks {
+		return nil
+	}
+	return m.filterMovedFile(file, m.byLastInode[id.EntryFingerprint])
+}
+
+func (m *fileMatcher) findByLastPath(file *importFile) *pb.KeyRecord {
+	return m.filterMovedFile(file, m.byLastPath[file.resolveSource()])
+}
+
+// filterMovedFile is filterByID that also drops a record of another name whose source still exists.
+func (m *fileMatcher) filterMovedFile(file *importFile, record *pb.KeyRecord) *pb.KeyRecord {
+	if m.filterByID(file, record) == nil {
+		return nil
+	}
+	if _, err := os.Stat(string(record.ImportFile.Source)); !errors.Is(err, fs.ErrNotExist) && string(record.ImportFile.Name) != file.getName() {
+		return nil
+	}
+	return record
 }
 
 // claimRecord returns nil if record is nil or stands for another file.
@@ -181,7 +234,7 @@ func (m *fileMatcher) findByIdentity(file *importFile) *pb.KeyRecord {
 	case file.id:
 		// A list without IDs may have corrected the file.
 		if latest := m.corrections[named.ImportFile.GetOriginOffset(named.Result.GetOffset())]; latest != nil && !m.hasOtherID(file, latest) &&
-			record == nil && m.findByFingerprint(file) == latest {
+			record == nil && cmp.Or(m.findByLastInode(file), m.findByFingerprint(file), m.findByLastPath(file)) == latest {
 			record = latest
 		}
 		if !record.GetImportFile().IsCorrection() || record.Result.GetOffset() < named.Result.GetOffset() {
@@ -206,10 +259,7 @@ func (m *fileMatcher) findByFingerprint(file *importFile) *pb.KeyRecord {
 	if saved := record.ImportFile; saved.HasHardLinks || saved.EntryFingerprint != 0 && saved.EntryFingerprint != id.EntryFingerprint {
 		return nil
 	}
-	if _, err := os.Stat(string(record.ImportFile.Source)); !errors.Is(err, fs.ErrNotExist) && string(record.ImportFile.Name) != file.getName() {
-		return nil
-	}
-	return record
+	return m.filterMovedFile(file, record)
 }
 
 // findByRelativePath serves a machine that has the manifest in another directory than the importer had.
@@ -240,6 +290,9 @@ func (m *fileMatcher) checkMissing(file *importFile) error {
 	if id, err := sourceid.IdentifyFile(file.path); err == nil && !id.HasHardLinks {
 		if saved := m.filterByID(file, m.byFingerprint[id.Fingerprint]).GetImportFile(); saved != nil && saved.EntryFingerprint == id.EntryFingerprint {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "its inode was saved from %q; 'import --dry-run' compares them", saved.Source)
+		}
+		if record := m.filterByID(file, cmp.Or(m.byLastInode[id.EntryFingerprint], m.byLastPath[file.resolveSource()])); record != nil {
+			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "it may be the file that was saved from %q; 'import --dry-run' compares them", record.ImportFile.Source)
 		}
 	}
 	for _, record := range m.unclaimed[filepath.Base(file.getName())] {

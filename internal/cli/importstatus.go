@@ -236,6 +236,8 @@ type jobGroup struct {
 	records      []*pb.KeyRecord
 	lastSequence uint64
 	addedIDs     addedIDs
+	// locations holds the last location of a record by its offset.
+	locations map[uint64]*pb.KeyRecord
 	// digests holds those of the sources that were read.
 	digests map[sourceKey]*sourceDigests
 
@@ -274,6 +276,11 @@ func (g *jobGroup) readKeyPage(ctx context.Context, jobID string) (isLast bool, 
 		}
 		if record.IsImportKey(jobID) || replica.IsAddedID(jobID, record) {
 			g.addRecord(record)
+		} else if replica.IsLastLocation(jobID, record) {
+			if g.locations == nil {
+				g.locations = map[uint64]*pb.KeyRecord{}
+			}
+			g.locations[record.Result.GetOffset()] = record
 		}
 		g.lastSequence = key.Sequence
 	}
@@ -307,7 +314,7 @@ func (c *importStatusCommand) updateResults(ctx context.Context, g *jobGroup) {
 		}
 		return
 	}
-	matches, results := matchFiles(g.files, g.records, g.addedIDs)
+	matches, results := matchFiles(g.files, g.records, g.addedIDs, g.locations)
 	g.results, g.isComplete = results, true
 	for index := range results {
 		result := &results[index]

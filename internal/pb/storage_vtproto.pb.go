@@ -757,6 +757,13 @@ func (m *KeyRecord) CloneVT() *KeyRecord {
 			r.StreamRun = proto.Clone(rhs).(*api.StreamRun)
 		}
 	}
+	if rhs := m.ImportLocation; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.ImportLocation }); ok {
+			r.ImportLocation = vtpb.CloneVT()
+		} else {
+			r.ImportLocation = proto.Clone(rhs).(*api.ImportLocation)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2133,6 +2140,15 @@ func (this *KeyRecord) EqualVT(that *KeyRecord) bool {
 			return false
 		}
 	} else if !proto.Equal(this.StreamRun, that.StreamRun) {
+		return false
+	}
+	if equal, ok := interface{}(this.ImportLocation).(interface {
+		EqualVT(*api.ImportLocation) bool
+	}); ok {
+		if !equal.EqualVT(that.ImportLocation) {
+			return false
+		}
+	} else if !proto.Equal(this.ImportLocation, that.ImportLocation) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4371,6 +4387,28 @@ func (m *KeyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ImportLocation != nil {
+		if vtmsg, ok := interface{}(m.ImportLocation).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ImportLocation)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.StreamRun != nil {
 		if vtmsg, ok := interface{}(m.StreamRun).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -5947,6 +5985,16 @@ func (m *KeyRecord) SizeVT() (n int) {
 			l = size.SizeVT()
 		} else {
 			l = proto.Size(m.StreamRun)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ImportLocation != nil {
+		if size, ok := interface{}(m.ImportLocation).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ImportLocation)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -10687,6 +10735,50 @@ func (m *KeyRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.StreamRun); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportLocation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ImportLocation == nil {
+				m.ImportLocation = &api.ImportLocation{}
+			}
+			if unmarshal, ok := interface{}(m.ImportLocation).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ImportLocation); err != nil {
 					return err
 				}
 			}
@@ -16783,6 +16875,50 @@ func (m *KeyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.StreamRun); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportLocation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ImportLocation == nil {
+				m.ImportLocation = &api.ImportLocation{}
+			}
+			if unmarshal, ok := interface{}(m.ImportLocation).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ImportLocation); err != nil {
 					return err
 				}
 			}

@@ -34,11 +34,7 @@ func (s *Set) CheckImport(target Target, queries []ImportQuery, done func([]*api
 		checks, copyCache := make([]*api.ImportCheck, len(queries)), map[string]*pb.KeyRecord{}
 		for index, query := range queries {
 			query.copyCache = copyCache
-			_, check := query.check(find)
-			if check.State == api.ImportCheck_STATE_MISSING || check.State == api.ImportCheck_STATE_DIGEST_REQUIRED || check.State == api.ImportCheck_STATE_CONFLICT {
-				_, check.SameFingerprint = query.checkFingerprint(find)
-			}
-			checks[index] = check
+			checks[index] = query.checkForImporter(find)
 		}
 		return checks
 	}
@@ -49,6 +45,28 @@ func (s *Set) CheckImport(target Target, queries []ImportQuery, done func([]*api
 			done(checks, r.makeView(), nil)
 		}
 	})
+}
+
+// checkForImporter is check with the fields that only an importer can evaluate.
+func (q ImportQuery) checkForImporter(find keyFinder) *api.ImportCheck {
+	saved, check := q.check(find)
+	if len(q.Digest) == 0 {
+		q.Digest = check.Digest
+	}
+	q.describeLocation(find, saved, check)
+	if check.State == api.ImportCheck_STATE_SAVED || check.State == api.ImportCheck_STATE_AMBIGUOUS {
+		return check
+	}
+	moved, movedCheck := q.checkFingerprint(find)
+	if saved != nil && moved != nil && bytes.Equal(moved.Digest, q.Digest) {
+		_, state, _ := q.decideMovedFile(find, moved, find(deriveKey(keyKindImportName, q.JobID, q.File.Name)))
+		if state == api.ImportCheck_STATE_CONFLICT || state == api.ImportCheck_STATE_AMBIGUOUS {
+			return check // Other bytes have superseded moved.
+		}
+	}
+	q.describeLocation(find, moved, movedCheck)
+	check.SameFingerprint = movedCheck
+	return check
 }
 
 // check returns the file's state, and the record that the state refers to, if any.
@@ -95,16 +113,22 @@ func (q ImportQuery) check(findAny keyFinder) (*pb.KeyRecord, *api.ImportCheck) 
 	return key, check
 }
 
-// findByFingerprint returns the latest record of the file's inode, or nil. Two IDs are two files, whatever their source.
+// findByFingerprint returns the latest record of the file's inode, or nil.
 func (q ImportQuery) findByFingerprint(find keyFinder) *pb.KeyRecord {
 	if q.File.EntryFingerprint == 0 || len(q.File.Source) == 0 {
 		return nil
 	}
-	saved := q.excludeOtherIDs(find)(deriveNumericKey(keyKindImportFingerprint, q.JobID, q.File.EntryFingerprint))
-	if q.File.NameIsId && saved.GetImportFile().GetNameIsId() {
-		return nil
+	latest := find(deriveNumericKey(keyKindImportFingerprint, q.JobID, q.File.EntryFingerprint))
+	saved, located := q.excludeIDs(find, latest), q.findByLocation(find, q.deriveInodeLocationKey(), latest)
+	return q.preferSameBytes(located, saved)
+}
+
+// preferSameBytes returns first, unless that is nil or only second has the file's bytes.
+func (q ImportQuery) preferSameBytes(first, second *pb.KeyRecord) *pb.KeyRecord {
+	if first == nil || second != nil && !bytes.Equal(first.Digest, q.Digest) && bytes.Equal(second.Digest, q.Digest) {
+		return second
 	}
-	return saved
+	return first
 }
 
 // findMovedFile returns the record of the file's inode if that has its bytes and was saved under name, or with an ID from a path that ends with name. Otherwise it returns nil.
@@ -121,13 +145,17 @@ func (q ImportQuery) findMovedFile(find keyFinder, name []byte) *pb.KeyRecord {
 
 // checkFingerprint returns ImportCheck.SameFingerprint and its record.
 func (q ImportQuery) checkFingerprint(find keyFinder) (*pb.KeyRecord, *api.ImportCheck) {
-	saved := q.findByFingerprint(find)
+	if q.File.EntryFingerprint == 0 || len(q.File.Source) == 0 {
+		return nil, nil
+	}
+	atSource := q.findByLocation(find, q.deriveSourceLocationKey(), find(deriveKey(keyKindImportSource, q.JobID, q.File.Source)))
+	saved := q.preferSameBytes(q.findByFingerprint(find), atSource)
 	if saved == nil {
 		return nil, nil
 	}
 	return saved, &api.ImportCheck{
 		State: api.ImportCheck_STATE_OTHER_SOURCE, Result: saved.MakeDuplicateResponse(), SavedAs: saved.ImportFile, Digest: saved.Digest, LacksId: q.lacksID(find, saved),
-		Reason: fmt.Sprintf("file %.140q is ambiguous: its inode and bytes were saved at offset %d from another source, %.512q",
+		Reason: fmt.Sprintf("file %.140q is ambiguous: it has the bytes, and the inode or last path, of the file that was saved at offset %d from another source, %.512q",
 			q.File.Name, saved.Result.GetOffset(), saved.ImportFile.GetSource()),
 	}
 }

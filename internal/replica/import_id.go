@@ -35,11 +35,25 @@ func (q ImportQuery) findAddedID(find keyFinder, saved *pb.KeyRecord) *pb.KeyRec
 func (q ImportQuery) excludeOtherIDs(find keyFinder) keyFinder {
 	return func(hash []byte) *pb.KeyRecord {
 		saved := find(hash)
-		if added := q.findAddedID(find, saved); added != nil && !bytes.Equal(added.ImportFile.GetName(), q.File.Name) {
+		if q.hasOtherAddedID(find, saved) {
 			return nil
 		}
 		return saved
 	}
+}
+
+// excludeIDs returns saved, which may be nil, unless it was saved with an ID or got another one, and q.File has an ID too.
+// Two IDs are two files, whatever their source.
+func (q ImportQuery) excludeIDs(find keyFinder, saved *pb.KeyRecord) *pb.KeyRecord {
+	if q.hasOtherAddedID(find, saved) || q.File.NameIsId && saved.GetImportFile().GetNameIsId() {
+		return nil
+	}
+	return saved
+}
+
+func (q ImportQuery) hasOtherAddedID(find keyFinder, saved *pb.KeyRecord) bool {
+	added := q.findAddedID(find, saved)
+	return added != nil && !bytes.Equal(added.ImportFile.GetName(), q.File.Name)
 }
 
 // findCopyWithoutID returns a record of name and q.Digest that has no other ID than q.File, or nil.
@@ -100,7 +114,7 @@ func (q ImportQuery) lacksID(find keyFinder, saved *pb.KeyRecord) bool {
 }
 
 // makeIDRecords returns the records that give saved the ID of q.File. They expire together with saved.
-func (q ImportQuery) makeIDRecords(find keyFinder, saved *pb.KeyRecord) (records []*pb.KeyRecord) {
+func (q ImportQuery) makeIDRecords(find keyFinder, saved *pb.KeyRecord) []*pb.KeyRecord {
 	file := saved.ImportFile.CloneVT()
 	if file == nil {
 		file = &api.ImportFile{}
@@ -116,10 +130,15 @@ func (q ImportQuery) makeIDRecords(find keyFinder, saved *pb.KeyRecord) (records
 	if latest := find(nameHash); latest.GetResult().GetOffset() <= offset || q.JobID != "" && !latest.ImportFile.GetNameIsId() {
 		hashes = append(hashes, nameHash)
 	}
+	return q.makeAddedRecords(hashes, saved, file, nil)
+}
+
+// makeAddedRecords returns a record of saved with file and location for each of hashes.
+func (q ImportQuery) makeAddedRecords(hashes [][]byte, saved *pb.KeyRecord, file *api.ImportFile, location *api.ImportLocation) (records []*pb.KeyRecord) {
 	for _, hash := range hashes {
 		records = append(records, &pb.KeyRecord{
 			KeyHash: hash, Digest: saved.Digest, MetadataHash: q.MetadataHash, TimeUnixMs: saved.TimeUnixMs,
-			Result: &pb.AppendResult{Offset: offset}, Pinned: true, ImportFile: file,
+			Result: &pb.AppendResult{Offset: saved.Result.GetOffset()}, Pinned: true, ImportFile: file, ImportLocation: location,
 		})
 	}
 	return records
@@ -165,10 +184,22 @@ func (r *importIDRequest) sequence(s *sequencer, p *proposal) {
 	}
 }
 
-// planRecords returns nil unless the record at r.offset lacks the ID.
+// planRecords returns nil unless the record at r.offset lacks the ID or the location.
 func (r *importIDRequest) planRecords(find keyFinder) []*pb.KeyRecord {
+	records := r.planIDRecords(find)
+	checked, _ := r.query.check(find)
+	moved, _ := r.query.checkFingerprint(find)
+	for _, saved := range []*pb.KeyRecord{checked, moved} {
+		if saved != nil && saved.Result.GetOffset() == r.offset && r.query.lacksLocation(find, saved) {
+			return append(records, r.query.makeLocationRecords(saved)...)
+		}
+	}
+	return records
+}
+
+func (r *importIDRequest) planIDRecords(find keyFinder) []*pb.KeyRecord {
 	saved, check := r.query.check(find)
-	if check.State == api.ImportCheck_STATE_MISSING {
+	if check.State == api.ImportCheck_STATE_MISSING || check.State == api.ImportCheck_STATE_OTHER_SOURCE && saved.Result.GetOffset() != r.offset {
 		if saved, check = r.query.checkFingerprint(find); !bytes.Equal(saved.GetDigest(), r.query.Digest) {
 			return nil
 		}

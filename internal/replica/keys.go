@@ -48,6 +48,7 @@ const (
 	keyKindImportFingerprint
 	keyKindImportCorrection
 	keyKindImportAddedID
+	keyKindImportLocation
 )
 
 // HashKey returns the hash of a client's idempotency key.

@@ -1,0 +1,96 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+// A saved file can get another path or another inode. The group stores one location for each record: where an import
+// last reported it. Two further key records index that location by its path and by its inode, and count only while it is
+// the last one. A location replaces none of the file's other key records, and never makes an append a duplicate.
+
+// The first byte of the name of a keyKindImportLocation key says what follows.
+const (
+	locationByOffset byte = iota
+	locationBySource
+	locationByFingerprint
+)
+
+func deriveNumericLocationKey(jobID string, kind byte, number uint64) []byte {
+	return deriveKey(keyKindImportLocation, jobID, binary.BigEndian.AppendUint64([]byte{kind}, number))
+}
+
+func (q ImportQuery) deriveSourceLocationKey() []byte {
+	return deriveKey(keyKindImportLocation, q.JobID, append([]byte{locationBySource}, q.File.Source...))
+}
+
+func (q ImportQuery) deriveInodeLocationKey() []byte {
+	return deriveNumericLocationKey(q.JobID, locationByFingerprint, q.File.EntryFingerprint)
+}
+
+// IsLastLocation reports whether record stores the last location of a file of jobID.
+func IsLastLocation(jobID string, record *pb.KeyRecord) bool {
+	return record.ImportLocation != nil && bytes.Equal(record.KeyHash, deriveNumericLocationKey(jobID, locationByOffset, record.Result.GetOffset()))
+}
+
+// findLastLocation returns nil if saved is nil or has no stored location.
+func (q ImportQuery) findLastLocation(find keyFinder, saved *pb.KeyRecord) *api.ImportLocation {
+	if saved == nil {
+		return nil
+	}
+	return find(deriveNumericLocationKey(q.JobID, locationByOffset, saved.Result.GetOffset())).GetImportLocation()
+}
+
+// findByLocation returns the record whose last location has the path or inode of hash, or nil. latest, which
+// may be nil, is the latest record that was saved from that path or inode, and outdates an earlier location.
+func (q ImportQuery) findByLocation(find keyFinder, hash []byte, latest *pb.KeyRecord) *pb.KeyRecord {
+	saved := q.excludeIDs(find, find(hash))
+	if saved == nil || latest.GetResult().GetSequence() > saved.Result.GetSequence() || !saved.ImportLocation.EqualVT(q.findLastLocation(find, saved)) {
+		return nil
+	}
+	return saved
+}
+
+// describeLocation sets check.LastLocation and check.LacksLocation. saved is the record of check, or nil.
+func (q ImportQuery) describeLocation(find keyFinder, saved *pb.KeyRecord, check *api.ImportCheck) {
+	if saved != nil && q.File.EntryFingerprint != 0 {
+		check.LastLocation, check.LacksLocation = q.findLastLocation(find, saved), q.lacksLocation(find, saved)
+	}
+}
+
+func (q ImportQuery) makeLocation() *api.ImportLocation {
+	return &api.ImportLocation{Source: q.File.Source, Fingerprint: q.File.Fingerprint, EntryFingerprint: q.File.EntryFingerprint}
+}
+
+// lacksLocation reports whether the file has the bytes of saved, and a path or inode that has yet to be stored for it.
+func (q ImportQuery) lacksLocation(find keyFinder, saved *pb.KeyRecord) bool {
+	file := saved.ImportFile
+	if q.File.EntryFingerprint == 0 || q.File.HasHardLinks || len(q.File.Source) == 0 || len(file.GetSource()) == 0 || !bytes.Equal(saved.Digest, q.Digest) {
+		return false
+	}
+	last := q.findLastLocation(find, saved)
+	if last == nil && bytes.Equal(file.Source, q.File.Source) && (file.Fingerprint == 0 || file.Fingerprint == q.File.Fingerprint) &&
+		(file.EntryFingerprint == 0 || file.EntryFingerprint == q.File.EntryFingerprint) {
+		return false
+	}
+	bySource := find(deriveKey(keyKindImportSource, q.JobID, q.File.Source))
+	byInode := find(deriveNumericKey(keyKindImportFingerprint, q.JobID, q.File.EntryFingerprint))
+	atSource, atInode := find(q.deriveSourceLocationKey()), find(q.deriveInodeLocationKey())
+	// A file without a size has not been opened, so its SHA-256 is no evidence that an inode has new bytes.
+	if known := q.preferSameBytes(atInode, byInode); q.File.SizeBytes == nil && known != nil && !bytes.Equal(known.Digest, q.Digest) {
+		return false
+	}
+	isIndexed := func(indexed, latest *pb.KeyRecord) bool {
+		return indexed.GetResult().GetOffset() == saved.Result.GetOffset() && indexed.GetResult().GetSequence() > latest.GetResult().GetSequence()
+	}
+	return !last.EqualVT(q.makeLocation()) || !isIndexed(atSource, bySource) || !isIndexed(atInode, byInode)
+}
+
+// makeLocationRecords returns the records that make the file's location the last one of saved. They expire together with saved.
+func (q ImportQuery) makeLocationRecords(saved *pb.KeyRecord) []*pb.KeyRecord {
+	hashes := [][]byte{deriveNumericLocationKey(q.JobID, locationByOffset, saved.Result.GetOffset()), q.deriveSourceLocationKey(), q.deriveInodeLocationKey()}
+	return q.makeAddedRecords(hashes, saved, saved.ImportFile, q.makeLocation())
+}
