@@ -28,6 +28,14 @@ const (
 	leaderlessMaxTicks = 30
 	// blockedMaxTicks is how long an election waits for the repair of a side file that blocks this replica's vote.
 	blockedMaxTicks = 100
+	// A vote waits for the voter's running commit and for its own. So each tick of a candidate's own
+	// write adds voteWaitTicksPerWriteTick to electionState.voteWaitTicks, up to maxWriteWaitTicks.
+	voteWaitTicksPerWriteTick = 2
+	maxWriteWaitTicks         = 150
+	// The voters can be slower than the candidate. So after fastTermCount terms without a leader,
+	// each term starts with twice the electionState.voteWaitTicks, up to maxVoteWaitShift times.
+	fastTermCount    = 2
+	maxVoteWaitShift = 6
 )
 
 type electionState struct {
@@ -35,6 +43,10 @@ type electionState struct {
 	campaignTicks   int
 	attemptCount    int
 	leaderlessTicks int
+	// voteWaitTicks counts down before campaignTicks does, because a campaign discards the votes that slow disks are still storing.
+	voteWaitTicks int
+	// termCount counts the terms since the last leader.
+	termCount int
 	// blockedTicks counts the consecutive ticks with pending writes, a live quorum and no leader.
 	blockedTicks int
 	// silentTicks and silentSweeps count from the leader's last message.
@@ -70,10 +82,34 @@ func (r *replica) updateRole(termChanged bool) {
 			r.set.wakes.recordReceived(r.set.tickCount)
 		}
 		r.election = electionState{}
-	case termChanged && r.election.campaignTicks < voteDelayTicks:
-		r.scheduleCampaign(voteDelayTicks)
+	case termChanged:
+		r.election.beginTerm()
+		if r.election.campaignTicks < voteDelayTicks {
+			r.scheduleCampaign(voteDelayTicks)
+		}
 	}
 	r.activate()
+}
+
+func (e *electionState) beginTerm() {
+	e.voteWaitTicks = 0
+	if e.termCount++; e.termCount > fastTermCount {
+		e.voteWaitTicks = voteDelayTicks << min(e.termCount-fastTermCount, maxVoteWaitShift)
+	}
+}
+
+// tickCampaignTimer does not count a vote that waits for a disk as a failed campaign.
+func (r *replica) tickCampaignTimer() {
+	switch election := &r.election; {
+	case r.raft.HasPendingWrites():
+		if _, vote, _ := r.log.GetHardState(); vote == r.id && election.termCount > 0 && election.voteWaitTicks < maxWriteWaitTicks {
+			election.voteWaitTicks += voteWaitTicksPerWriteTick
+		}
+	case election.voteWaitTicks > 0:
+		election.voteWaitTicks--
+	case !r.isWakeDue():
+		election.campaignTicks--
+	}
 }
 
 // scheduleCampaign sets the next campaign to delayTicks from now, plus the delay of this replica's rank.
@@ -174,11 +210,7 @@ func (r *replica) tickFollower() bool {
 			return true // A message of the current turn ended the election.
 		}
 	}
-	// A vote that waits for the disk is not a failed campaign.
-	if !r.raft.HasPendingWrites() && !r.isWakeDue() {
-		election.campaignTicks--
-	}
-	if election.campaignTicks <= 0 {
+	if r.tickCampaignTimer(); election.campaignTicks <= 0 {
 		if !r.members.hasLiveQuorum(r.set.Host) || !r.canCampaign() {
 			r.scheduleCampaign(rankDelayTicks)
 		} else if r.admitCampaign() {
@@ -231,6 +263,9 @@ func (r *replica) handleStoreEvent(storeID uint64, event StoreEvent) {
 	}
 	r.activate()
 	r.resumeQueries()
+	if event != StoreChanged {
+		r.election.voteWaitTicks = 0 // The votes may have been lost.
+	}
 	switch {
 	case event == StoreChanged:
 	case r.leader != nil:

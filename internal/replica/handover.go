@@ -127,7 +127,8 @@ func (r *replica) findSuccessor(threshold leaderPriority) (successor *follower, 
 		f := &followers[(uint64(i)+r.log.GroupID())%uint64(len(followers))]
 		priority := r.set.Host.GetStore(f.storeID).getLeaderPriority()
 		hasCandidate = hasCandidate || (!f.isLearner && priority > threshold)
-		if !f.isLearner && priority > bestPriority && r.isCaughtUp(f) && !r.leader.isHandoverDelayed(r.set.tickCount, f) {
+		if !f.isLearner && priority > bestPriority && r.isCaughtUp(f) && !r.leader.isHandoverDelayed(r.set.tickCount, f) &&
+			!r.set.sharesSlowness(f.storeID, r.set.StoreID) {
 			successor, bestPriority = f, priority
 		}
 	}

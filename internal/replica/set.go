@@ -69,6 +69,8 @@ type Set struct {
 	acknowledgementTicks map[uint64]uint64
 	// handoverDueTicks holds, by store ID, the tick until which further leadership transfers are expected.
 	handoverDueTicks map[uint64]uint64
+	// stalls is keyed by store ID.
+	stalls map[uint64]storeStall
 	// nextSweepTick is the first tick whose share of the sweep has not run.
 	nextSweepTick uint64
 	shared        raftgroup.Shared
@@ -102,6 +104,7 @@ func NewSet(config Config) *Set {
 		nextSweepTick:    sweepStepTicks,
 		replicas:         map[uint64]*replica{},
 		handoverDueTicks: map[uint64]uint64{},
+		stalls:           map[uint64]storeStall{},
 		tombstones:       map[uint64]uint64{},
 		fences:           map[uint64]map[uint64]bool{},
 		unconfirmed:      map[uint64]*confirmation{},
@@ -310,6 +313,7 @@ const (
 
 // HandleStoreEvent wakes the replicas that have a member on the store.
 func (s *Set) HandleStoreEvent(storeID uint64, event StoreEvent) {
+	s.recordStall(storeID)
 	s.scans.add(scan{list: s.listReplicas, finish: s.handOverIfDegraded, visit: func(r *replica) {
 		if r = r.findCurrent(); r != nil && (r.leaderStore == storeID || r.hasMemberOn(storeID)) {
 			r.runIsolated(func() { r.handleStoreEvent(storeID, event) })

@@ -29,7 +29,7 @@ func (n *node) Submit(write *logstore.Write) {
 func (n *node) scheduleCommit() {
 	if !n.isCommitting && len(n.writes) > 0 {
 		n.isCommitting, n.commitStart = true, n.c.now
-		n.schedule(n.c.drawDelay(n.maxCommitDelay), n.commitWrites)
+		n.schedule(n.minCommitDelay+n.c.drawDelay(n.maxCommitDelay), n.commitWrites)
 	}
 }
 

@@ -71,6 +71,7 @@ type process struct {
 	writes                             []*logstore.Write
 	isCommitting                       bool
 	isDiskStalled, areFetchesSuspended bool
+	minCommitDelay                     time.Duration
 	// commitStart is when the oldest write began to wait.
 	commitStart time.Duration
 	// crashPoint, if set, is the operation of the next commit before which power is lost.
