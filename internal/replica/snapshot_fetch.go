@@ -138,10 +138,12 @@ func (s *Set) listSnapshotSources(held *heldSnapshot) []member {
 
 func (s *Set) startSnapshotFetch(held heldSnapshot, sources []member) {
 	groupID, replicaID := held.envelope.GroupID, held.envelope.To
+	// A fetch restarts when it becomes urgent. It stays urgent, so that a flapping peer does not restart it again.
+	previous := s.snapshotFetches[groupID]
 	s.endSnapshotFetch(groupID)
 	request := &pb.SnapshotRequest{GroupId: groupID, ReplicaId: sources[0].replicaID, AfterSequence: s.getStoredSequence(groupID, replicaID)}
 	fetch := &SnapshotFetch{StoreID: sources[0].storeID, Request: request, held: held, fallbacks: sources[1:]}
-	fetch.IsUrgent = s.isSnapshotUrgent(&held)
+	fetch.IsUrgent = (previous != nil && previous.IsUrgent) || s.isSnapshotUrgent(&held)
 	fetch.Context, fetch.cancel = context.WithCancel(context.Background())
 	s.snapshotFetches[groupID] = fetch
 	s.Host.FetchSnapshot(fetch)

@@ -15,9 +15,11 @@ func (s tcpSocket) readCounters() (socketCounters, error) {
 		return socketCounters{}, err
 	}
 	return socketCounters{
-		receivedBytes: info.Bytes_received,
-		minRoundTrip:  time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
-		segmentBytes:  int(info.Advmss),
+		receivedBytes:     info.Bytes_received,
+		acknowledgedBytes: info.Bytes_acked,
+		hasBacklog:        info.Notsent_bytes > 0 || info.Lost > 0,
+		minRoundTrip:      time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+		segmentBytes:      int(info.Advmss),
 	}, nil
 }
 

@@ -19,9 +19,10 @@ type socket interface {
 }
 
 type socketCounters struct {
-	receivedBytes uint64
-	minRoundTrip  time.Duration
-	segmentBytes  int
+	receivedBytes, acknowledgedBytes uint64
+	hasBacklog                       bool
+	minRoundTrip                     time.Duration
+	segmentBytes                     int
 }
 
 type tcpSocket struct{ syscall.RawConn }

@@ -4,9 +4,12 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/milvale/sidelog/internal/peer/transport"
 )
 
 // A progressConn must read readStepBytes, or write writeStepBytes, in each peerTimeout.
+// On a congested link, where streams pause for retransmissions, it has transport.CongestedTimeout for each read or step.
 const (
 	readStepBytes  = 32 << 10
 	writeStepBytes = 64 << 10
@@ -20,6 +23,11 @@ type progressConn struct {
 }
 
 func (c *progressConn) Read(data []byte) (int, error) {
+	if transport.IsCongested(c.Conn) {
+		if err := c.SetReadDeadline(time.Now().Add(transport.CongestedTimeout)); err != nil {
+			return 0, err
+		}
+	}
 	sizeBytes, err := c.Conn.Read(data)
 	if c.readBytes += sizeBytes; err == nil && c.readBytes >= readStepBytes {
 		c.readBytes, err = 0, c.SetReadDeadline(time.Now().Add(peerTimeout))
@@ -29,7 +37,11 @@ func (c *progressConn) Read(data []byte) (int, error) {
 
 func (c *progressConn) Write(data []byte) (writtenBytes int, _ error) {
 	for step := range slices.Chunk(data, writeStepBytes) {
-		if err := c.SetWriteDeadline(time.Now().Add(peerTimeout)); err != nil {
+		timeout := peerTimeout
+		if transport.IsCongested(c.Conn) {
+			timeout = transport.CongestedTimeout
+		}
+		if err := c.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
 			return writtenBytes, err
 		}
 		sizeBytes, err := c.Conn.Write(step)

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 	"github.com/milvale/sidelog/internal/scheduler"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 type throttledConn struct {
@@ -31,9 +31,10 @@ func TestChunkDeadlineFollowsProgress(t *testing.T) {
 		hasFallback    bool
 		expected       error
 	}{
-		"slow link":                   {64 << 10, false, nil},
-		"slow source with a fallback": {64 << 10, true, os.ErrDeadlineExceeded},
-		"trickling source":            {100, false, os.ErrDeadlineExceeded},
+		"slow link":                         {64 << 10, false, nil},
+		"slow source with a fallback":       {64 << 10, true, os.ErrDeadlineExceeded},
+		"chunk that takes over diskTimeout": {4 << 10, false, nil},
+		"trickling source":                  {100, false, os.ErrDeadlineExceeded},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
@@ -57,6 +58,8 @@ type dialedConn struct {
 	net.Conn
 	cluster *testCluster
 }
+
+func (c dialedConn) ReadTraffic() pacing.Traffic { return pacing.ReadTraffic(c.Conn) }
 
 func (c dialedConn) Read(data []byte) (int, error) {
 	bytesPerSecond := int(c.cluster.readBytesPerSecond.Load())
@@ -148,6 +151,26 @@ func TestSnapshotOnLinkThatDelaysPings(t *testing.T) {
 		}
 		require.NoError(t, fetchSnapshot())
 		c.network.SetBandwidth("host1", 32<<10)
-		knownbug.ExpectFailure(t, "A node cannot catch up over a link so slow that transfers delay its pings by 1.4 s", fetchSnapshot())
+		require.NoError(t, fetchSnapshot())
+	})
+}
+
+// The partition stands for a stream's retransmission timeouts. The pieces exceed the connection's buffer, so the source waits too.
+func TestStreamOnACongestedLinkOutlastsAPause(t *testing.T) {
+	runOnMemnet(t, 2, nil, func(t *testing.T, c *testCluster) {
+		piece := &pb.SnapshotPiece{Keys: []*pb.KeyRecord{{Digest: generateData(1, 3*mib)}}}
+		c.nodes[1].sendSnapshot = func(_ context.Context, _ *pb.SnapshotRequest, send func(*pb.SnapshotPiece) error) error {
+			return errors.Join(send(piece), send(piece), send(&pb.SnapshotPiece{State: &pb.GroupState{}}))
+		}
+		c.network.SetBandwidth("host1", 128<<10)
+		result := make(chan error, 1)
+		go func() {
+			result <- c.nodes[2].FetchSnapshot(t.Context(), 1, &pb.SnapshotRequest{}, false, false, func(*pb.SnapshotPiece) error { return nil })
+		}()
+		advanceTime(5 * time.Second)
+		c.network.Partition("host1", "host2")
+		advanceTime(2 * peerTimeout)
+		c.network.Heal()
+		require.NoError(t, <-result)
 	})
 }

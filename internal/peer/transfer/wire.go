@@ -152,11 +152,11 @@ func (e localError) Unwrap() error { return e.error }
 // storeChunk receives the chunk that header announces, and queues it for the disk.
 // If manifest is not nil, the chunk must match it. Without extendsDeadline, all of it must arrive within peerTimeout.
 func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.BulkMessage, owner *claim, manifest *pb.Manifest, extendsDeadline bool) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
+	bufferCtx, cancel := context.WithTimeout(ctx, diskTimeout)
 	defer cancel()
 	owner.isReceiving.Store(true)
 	defer owner.isReceiving.Store(false)
-	permit, err := s.acquireChunkPermit(ctx, owner, header.SizeBytes, manifest)
+	permit, err := s.acquireChunkPermit(bufferCtx, owner, header.SizeBytes, manifest)
 	if err != nil {
 		return localError{err}
 	}
@@ -169,7 +169,7 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 	if extendsDeadline {
 		conn = &progressConn{Conn: conn}
 	}
-	chunk, err := s.receiveChunk(ctx, conn, header)
+	chunk, err := s.receiveChunk(bufferCtx, conn, header)
 	if err != nil {
 		return err
 	}
@@ -180,7 +180,10 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 	}
 	owner.reservation.stopExpiration()
 	defer owner.reservation.startExpiration()
-	if err := s.writeChunk(ctx, owner, chunk, permit); err != nil {
+	// The chunk's time on the link is no delay of the disk.
+	writeCtx, cancelWrite := context.WithTimeout(ctx, diskTimeout)
+	defer cancelWrite()
+	if err := s.writeChunk(writeCtx, owner, chunk, permit); err != nil {
 		return localError{err}
 	}
 	return nil

@@ -51,6 +51,12 @@ func (s *inboundSessions) join(parent context.Context, hello *pb.PeerHello) (ctx
 	}, nil
 }
 
+func (s *inboundSessions) hasSession() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.contexts) > 0
+}
+
 // ServeConn serves an accepted connection that starts with Magic. It returns
 // when the connection has ended, and closes it.
 func (t *Transport) ServeConn(conn net.Conn) {
@@ -85,10 +91,12 @@ func (t *Transport) serveConn(conn net.Conn) error {
 		}
 		return p.answerPings(conn, negotiateWireVersion(hello))
 	case pb.PeerHello_KIND_RAFT:
+		defer p.congestion.addConn(conn)()
 		t.handler.PeerChanged(p.storeID, PeerConnected)
 		return p.receiveFrames(ctx, conn)
 	default:
-		t.handler.ServeBulk(p.storeID, t.link.PaceConn(ctx, conn))
+		defer p.congestion.addConn(conn)()
+		t.handler.ServeBulk(p.storeID, servedConn{t.link.PaceConn(ctx, conn), &p.congestion})
 		return nil
 	}
 }
@@ -99,12 +107,15 @@ func (p *peer) answerPings(conn net.Conn, wireVersion uint32) error {
 		if err := conn.SetDeadline(time.Now().Add(inboundSessionTimeout)); err != nil {
 			return err
 		}
-		request, err := readPing(conn)
+		request, err := readPing(pingReader{conn, &p.congestion, time.Now()})
 		if err != nil {
 			return fmt.Errorf("read ping: %w", err)
 		}
 		if err := p.recordPeerPosition(request.position); err != nil {
 			return err
+		}
+		if p.congestion.isCongested() {
+			_ = conn.SetWriteDeadline(time.Now().Add(CongestedTimeout)) // The write reports a closed connection.
 		}
 		if err := p.writePingReply(conn, request, wireVersion); err != nil {
 			return fmt.Errorf("write ping reply: %w", err)

@@ -23,9 +23,10 @@ const (
 
 // BulkConn is a paced connection to a peer's Handler.ServeBulk. It carries one
 // stream at a time, so TCP's window is that stream's flow control. It fails when
-// the peer stops answering pings.
+// its session ends.
 type BulkConn struct {
 	net.Conn
+	*congestionMonitor
 	pool      *bulkPool
 	closeConn func()
 	isReused  bool
@@ -79,20 +80,23 @@ func (t *Transport) OpenBulk(ctx context.Context, store uint64) (*BulkConn, erro
 		if err != nil {
 			return nil, err
 		}
-		bulk = &BulkConn{Conn: t.link.PaceConn(s.ctx, conn), pool: &s.pool, closeConn: t.closeAsTask(s.ctx, conn)}
+		bulk = &BulkConn{Conn: t.link.PaceConn(s.ctx, conn), congestionMonitor: &p.congestion, pool: &s.pool, closeConn: t.closeAsTask(s.ctx, conn, &p.congestion)}
 	}
 	s.pool.activeCount.Add(1)
 	return bulk, nil
 }
 
 // closeAsTask is closeOnDone for a connection that no task owns, so that Close waits for it too.
-func (t *Transport) closeAsTask(ctx context.Context, conn net.Conn) (closeNow func()) {
+// congestion measures conn until then.
+func (t *Transport) closeAsTask(ctx context.Context, conn net.Conn, congestion *congestionMonitor) (closeNow func()) {
 	if !t.addTask() {
 		_ = conn.Close()
 		return func() {}
 	}
+	removeConn := congestion.addConn(conn)
 	closeConn := sync.OnceFunc(func() {
 		defer t.tasks.Done()
+		removeConn()
 		_ = conn.Close()
 	})
 	stop := context.AfterFunc(ctx, closeConn)
@@ -106,10 +110,12 @@ func (t *Transport) closeAsTask(ctx context.Context, conn net.Conn) (closeNow fu
 func (p *peer) waitForSession(ctx context.Context) (*session, error) {
 	for ctx.Err() == nil {
 		p.markUsed()
-		if p.isSuspected.Load() || p.transport.ctx.Err() != nil {
+		s := p.session.Load()
+		isOpen := s != nil && s.ctx.Err() == nil
+		if (p.isSuspected.Load() && (!isOpen || !p.congestion.isCongested())) || p.transport.ctx.Err() != nil {
 			return nil, fmt.Errorf("store %016x is unreachable", p.storeID)
 		}
-		if s := p.session.Load(); s != nil && s.ctx.Err() == nil {
+		if isOpen {
 			return s, nil
 		}
 		wakeup.Sleep(ctx, sessionPollInterval)
@@ -138,7 +144,7 @@ func (p *bulkPool) put(conn *BulkConn) bool {
 	if len(p.idle) == maxIdleBulkConns {
 		return false
 	}
-	reused := &BulkConn{Conn: conn.Conn, pool: p, closeConn: conn.closeConn, isReused: true}
+	reused := &BulkConn{Conn: conn.Conn, congestionMonitor: conn.congestionMonitor, pool: p, closeConn: conn.closeConn, isReused: true}
 	p.idle = append(p.idle, idleConn{conn: reused, expiryTime: time.Now().Add(bulkIdleTimeout)})
 	return true
 }

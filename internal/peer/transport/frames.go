@@ -26,6 +26,9 @@ const (
 	// Each disconnection doubles frameStallTimeout for that sender, up to maxFrameStallShift times, until it delivers
 	// a charged frame within frameStallTimeout. Senders that pause in every frame would otherwise disconnect one another forever.
 	maxFrameStallShift = 4
+	// Each frameStepBytes that move postpone a frame's deadline to frameTimeout from then.
+	frameTimeout   = 10 * time.Second
+	frameStepBytes = 8 << 10
 )
 
 var (
@@ -47,9 +50,9 @@ func newFramePools(budget memory.Budget) framePools {
 	}
 }
 
-// getFrameDeadline allows 10 s, and 1 s for each MiB, to move sizeBytes over a connection.
+// getFrameDeadline allows frameTimeout, and 1 s for each MiB, to move sizeBytes over a connection.
 func getFrameDeadline(sizeBytes int) time.Time {
-	return time.Now().Add(time.Duration(10+sizeBytes>>20) * time.Second)
+	return time.Now().Add(frameTimeout + time.Duration(sizeBytes>>20)*time.Second)
 }
 
 // sendFrames writes the peer's queue to conn until the session ends or conn fails, and closes conn.
@@ -58,6 +61,8 @@ func (s *session) sendFrames(conn net.Conn) error {
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	defer cancel(nil)
 	defer closeOnDone(ctx, conn)()
+	defer p.congestion.addConn(conn)()
+	p.transport.startTask(func() { extendWriteDeadline(ctx, conn) })
 	p.transport.startTask(func() {
 		// The acceptor sends nothing. This read notices a reset while there is nothing to write.
 		_, err := conn.Read(make([]byte, 1))
@@ -156,7 +161,7 @@ func (p *peer) deliverChargedFrame(ctx context.Context, conn net.Conn, reader io
 	}
 	defer pool.Release(int64(header.sizeBytes))
 	startTime, stallTimeout := time.Now(), frameStallTimeout<<min(p.frameStallCount.Load(), maxFrameStallShift)
-	if err := p.deliverFrame(chargedFrameReader{conn, reader, pool, getFrameDeadline(header.sizeBytes), stallTimeout}, header); err != nil {
+	if err := p.deliverFrame(&chargedFrameReader{conn, reader, pool, getFrameDeadline(header.sizeBytes), stallTimeout, 0}, header); err != nil {
 		if errors.Is(err, errFrameStalled) {
 			p.frameStallCount.Add(1)
 		}
@@ -169,21 +174,26 @@ func (p *peer) deliverChargedFrame(ctx context.Context, conn net.Conn, reader io
 }
 
 // chargedFrameReader fails at deadline, or after stallTimeout without a byte if pool has waiters.
-// A waiting frame delays all later frames of its peer, heartbeats included.
+// A waiting frame delays all later frames of its peer, heartbeats included. Progress postpones deadline while no frame waits.
 type chargedFrameReader struct {
 	conn         net.Conn
 	reader       io.Reader
 	pool         *memory.Pool
 	deadline     time.Time
 	stallTimeout time.Duration
+	// stepBytes counts the bytes since deadline was set.
+	stepBytes int
 }
 
-func (r chargedFrameReader) Read(buffer []byte) (int, error) {
+func (r *chargedFrameReader) Read(buffer []byte) (int, error) {
 	for timeout := r.stallTimeout; ; timeout = frameStallTimeout / 5 {
 		if err := r.conn.SetReadDeadline(time.Now().Add(min(timeout, time.Until(r.deadline)))); err != nil {
 			return 0, err
 		}
 		count, err := r.reader.Read(buffer)
+		if r.stepBytes += count; r.stepBytes >= frameStepBytes && time.Until(r.deadline) < frameTimeout && !r.pool.HasWaiters() {
+			r.stepBytes, r.deadline = 0, getFrameDeadline(0)
+		}
 		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !time.Now().Before(r.deadline) {
 			return count, err
 		}

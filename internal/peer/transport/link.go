@@ -19,8 +19,15 @@ func (p *peer) recordPingDelay(sendTime time.Time) {
 	}
 }
 
+// minPacedBytesPerSecond is the bulk rate below which the link gets no extra pings.
+// They take about 30 KB/s, and pacing never lowers a rate that far.
+const minPacedBytesPerSecond = 512 << 10
+
 // requestPings pings two peers. Each iteration of a map starts at a random entry.
 func (t *Transport) requestPings() {
+	if t.link.GetRate() < minPacedBytesPerSecond {
+		return
+	}
 	pingCount := 0
 	for _, p := range *t.peers.Load() {
 		if s := p.session.Load(); s != nil {

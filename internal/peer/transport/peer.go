@@ -22,7 +22,7 @@ const (
 	// pingInterval is the period of the failure detector's ticks.
 	pingInterval = 200 * time.Millisecond
 	// A peer is suspected when it has completed no round trip for suspectTimeout,
-	// and its session is replaced after sessionTimeout.
+	// and its session is replaced after sessionTimeout unless its link is congested.
 	suspectTimeout = time.Second
 	sessionTimeout = 1400 * time.Millisecond
 	// maxInboundSilentTicks is the threshold of PeerStatus.CannotSend.
@@ -35,12 +35,13 @@ var errIdle = errors.New("peer is idle")
 
 // peer is everything that a Transport knows about one other store.
 type peer struct {
-	transport *Transport
-	storeID   uint64
-	boot      bootState
-	queue     sendQueue
-	path      pacing.Path
-	inbound   inboundSessions
+	transport  *Transport
+	storeID    uint64
+	boot       bootState
+	queue      sendQueue
+	path       pacing.Path
+	inbound    inboundSessions
+	congestion congestionMonitor
 
 	// session is the dialed session, or nil.
 	session atomic.Pointer[session]
@@ -128,11 +129,12 @@ func (p *peer) handleTick() {
 	if silentTime > suspectTimeout {
 		p.suspect(fmt.Errorf("no round trip for %v", suspectTimeout))
 	}
-	p.inboundSilentTicks.Add(1)
+	inboundSilentTime := time.Duration(p.inboundSilentTicks.Add(1)) * pingInterval
+	p.congestion.handleTick(silentTime >= latePingTime || (inboundSilentTime >= latePingTime && p.inbound.hasSession()))
 	s := p.session.Load()
 	switch {
 	case s == nil:
-	case silentTime > sessionTimeout:
+	case silentTime > sessionTimeout && !p.congestion.explainsSilence(silentTime):
 		s.cancel(fmt.Errorf("no round trip for %v", sessionTimeout))
 	default:
 		wakeup.Notify(s.pingDue)

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/milvale/sidelog/internal/peer/pacing"
 )
 
 const (
@@ -32,6 +34,7 @@ type pipe struct {
 	changed                                 chan struct{}
 	segments                                []segment
 	bufferedBytes                           int
+	consumedBytes                           uint64
 	isReaderClosed, isWriterClosed, isReset bool
 	readDeadline, writeDeadline             time.Time
 }
@@ -102,6 +105,7 @@ func (p *pipe) consumeSegment(buffer []byte) int {
 		first.data, p.segments = nil, p.segments[1:]
 	}
 	p.bufferedBytes -= readBytes
+	p.consumedBytes += uint64(readBytes)
 	p.broadcast()
 	return readBytes
 }
@@ -120,7 +124,7 @@ func (p *pipe) write(data []byte) (writtenBytes int, err error) {
 		case p.bufferedBytes >= bufferBytes:
 			p.wait(healed, p.writeDeadline)
 		default:
-			piece := slices.Clone(data[writtenBytes:min(len(data), writtenBytes+maxSegmentBytes)])
+			piece := slices.Clone(data[writtenBytes:min(len(data), writtenBytes+p.network.getSegmentBytes(p.route.from))])
 			p.segments = append(p.segments, segment{data: piece, deliveryTime: p.network.scheduleDelivery(p.route.from, len(piece))})
 			p.bufferedBytes += len(piece)
 			writtenBytes += len(piece)
@@ -139,6 +143,15 @@ func (c *conn) Read(buffer []byte) (int, error) { return c.input.read(buffer) }
 func (c *conn) Write(data []byte) (int, error)  { return c.output.write(data) }
 func (c *conn) LocalAddr() net.Addr             { return hostAddress(c.output.route.from) }
 func (c *conn) RemoteAddr() net.Addr            { return hostAddress(c.output.route.to) }
+
+// ReadTraffic implements pacing.ReadTraffic. A byte counts once its receiver has read it.
+func (c *conn) ReadTraffic() (traffic pacing.Traffic) {
+	c.input.update(func() { traffic.ReceivedBytes = c.input.consumedBytes })
+	c.output.update(func() {
+		traffic.AcknowledgedBytes, traffic.HasBacklog = c.output.consumedBytes, len(c.output.segments) > 1
+	})
+	return traffic
+}
 
 // Close lets the peer read what was written, and then io.EOF.
 func (c *conn) Close() error {

@@ -218,6 +218,16 @@ func (n *Network) scheduleDelivery(host string, sizeBytes int) time.Time {
 	return link.idleTime.Add(delay)
 }
 
+// getSegmentBytes keeps a slow uplink from being silent for over 100 ms while it sends.
+func (n *Network) getSegmentBytes(host string) int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if link := n.uplinks[host]; link != nil && link.bytesPerSecond > 0 {
+		return int(min(max(link.bytesPerSecond/10, 1), maxSegmentBytes))
+	}
+	return maxSegmentBytes
+}
+
 type hostAddress string
 
 func (hostAddress) Network() string  { return "memnet" }

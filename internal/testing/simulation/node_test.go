@@ -71,6 +71,7 @@ type process struct {
 	writes                             []*logstore.Write
 	isCommitting                       bool
 	isDiskStalled, areFetchesSuspended bool
+	snapshotFetch                      *replica.SnapshotFetch
 	minCommitDelay                     time.Duration
 	// commitStart is when the oldest write began to wait.
 	commitStart time.Duration

@@ -10,45 +10,36 @@ import (
 // slowCommitTime exceeds stallThreshold, and the first timeouts of a campaign.
 const slowCommitTime = 3400 * time.Millisecond
 
-func (s *scenario) runWithSlowDisks(nodes []*node, run func()) {
-	for _, n := range nodes {
-		n.minCommitDelay = slowCommitTime
-	}
-	run()
-	for _, n := range nodes {
-		n.minCommitDelay = 0
-	}
-}
-
 // stallBriefly gives n one slow commit.
 func (s *scenario) stallBriefly(n *node) {
-	s.runWithSlowDisks([]*node{n}, func() {
-		s.startAttempt(s.node1, s.g.newOperation())
-		s.runFor(time.Second)
-	})
+	n.minCommitDelay = slowCommitTime
+	s.startAttempt(s.node1, s.g.newOperation())
+	s.runFor(time.Second)
+	n.minCommitDelay = 0
 	s.runFor(slowCommitTime)
 }
 
+// electWithSlowVoter kills node1 and returns how many terms node2 needs to get the vote of node3.
+func (s *scenario) electWithSlowVoter(candidateDelay time.Duration) (termCount uint64) {
+	// Only node2 has the last entry, so only it can win.
+	s.isolate(s.node3)
+	s.commitAppend(s.node1)
+	s.runFor(time.Second)
+	term := s.node2.getSummary(s.g).Term
+	s.node1.cutPower()
+	s.healPartitions()
+	s.node2.minCommitDelay, s.node3.minCommitDelay = candidateDelay, 2*slowCommitTime
+	s.waitForLeader(time.Minute, s.node2)
+	s.node2.minCommitDelay, s.node3.minCommitDelay = 0, 0
+	return s.node2.getSummary(s.g).Term - term
+}
+
 func TestSlowDisksElectALeaderInOneRound(t *testing.T) {
-	runScenario(t, 3, 3, func(_ *testing.T, s *scenario) {
-		s.runWithSlowDisks(s.nodes[1:], func() {
-			s.node1.cutPower()
-			s.waitForLeader(4*slowCommitTime, s.node2, s.node3)
-		})
-	})
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) { require.EqualValues(t, 1, s.electWithSlowVoter(slowCommitTime)) })
 }
 
 func TestFastCandidateWaitsForASlowVoter(t *testing.T) {
-	runScenario(t, 3, 3, func(_ *testing.T, s *scenario) {
-		// Only node2 has the last entry, so only it can win.
-		s.isolate(s.node3)
-		s.commitAppend(s.node1)
-		s.node1.cutPower()
-		s.healPartitions()
-		s.node3.minCommitDelay = 2 * slowCommitTime
-		s.waitForLeader(time.Minute, s.node2)
-		s.node3.minCommitDelay = 0
-	})
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) { require.LessOrEqual(t, s.electWithSlowVoter(0), uint64(6)) })
 }
 
 func TestSlowLeaderStaysAmongSlowFollowersUnlessItHangs(t *testing.T) {

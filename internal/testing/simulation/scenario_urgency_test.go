@@ -37,3 +37,17 @@ func TestFetchBecomesUrgentWhenItsEntryDoesNotCommit(t *testing.T) {
 		require.Nil(t, s.waitForAnswer(attempt))
 	})
 }
+
+func TestFlappingVoterRestartsASnapshotFetchOnlyOnce(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		s.suspendSnapshotOfFollower()
+		s.node2.isDegraded = true
+		s.waitFor(time.Minute, "an urgent fetch", func() bool { return s.node3.snapshotFetch.IsUrgent })
+		s.node2.isDegraded = false
+		s.runFor(time.Second)
+		failed := s.node3.snapshotFetch
+		s.node3.post(func() { s.node3.set.FailSnapshotFetch(failed) })
+		s.waitFor(stepTimeout, "the next source", func() bool { return s.node3.snapshotFetch != failed })
+		require.True(t, s.node3.snapshotFetch.IsUrgent, "a fetch that becomes urgent again restarts")
+	})
+}

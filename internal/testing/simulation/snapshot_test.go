@@ -20,6 +20,7 @@ type snapshotStream struct {
 }
 
 func (n *node) FetchSnapshot(fetch *replica.SnapshotFetch) {
+	n.snapshotFetch = fetch
 	s := &snapshotStream{receiver: n, sender: n.c.getNode(fetch.StoreID), fetch: fetch}
 	if s.sender.isUp() {
 		s.senderBootID = s.sender.bootID
