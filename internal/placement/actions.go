@@ -23,10 +23,18 @@ const (
 
 // sendActions runs a batch on its store and returns one result for each action.
 func (s *Service) sendActions(ctx context.Context, batch *control.Batch) []*metapb.ActionResult {
-	peer, err := s.connections.getPeer(batch.Address)
+	return s.sendActionsVia(ctx, batch, batch.Address)
+}
+
+// sendActionsVia is sendActions through the node at address, which relays the batch unless it is the recipient.
+func (s *Service) sendActionsVia(ctx context.Context, batch *control.Batch, address string) []*metapb.ActionResult {
+	peer, err := s.connections.getPeer(address)
 	var response *metapb.RunActionsResponse
 	if err == nil {
 		request := &metapb.RunActionsRequest{Recipient: s.buildRecipient(batch.StoreID), Actions: batch.Actions, Addresses: batch.Addresses}
+		if address != batch.Address {
+			request.RecipientAddress = batch.Address
+		}
 		response, err = peer.RunActions(ctx, request)
 	}
 	if err == nil && len(response.Results) != len(batch.Actions) {
@@ -134,6 +142,7 @@ func (s *Service) runAction(ctx context.Context, action *metapb.Action) *metapb.
 		err = s.node.MarkDeleted(actionCtx, action.GroupId, action.Force, action.CatalogVersion)
 	case metapb.Action_KIND_SUPERSEDE_DELETIONS:
 		err = s.node.SupersedeDeletions(actionCtx, action.GroupId, action.CatalogVersion)
+	case metapb.Action_KIND_DESCRIBE:
 	default:
 		err = api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "unexpected action kind %s", action.Kind)
 	}

@@ -248,8 +248,8 @@ func (l *leader) sealForDeletion(ctx context.Context, name string, request *api.
 
 // commitGroupAction retries action on the group's leader, unless the group is deleted. purpose completes the error message "cannot ...".
 func (l *leader) commitGroupAction(ctx context.Context, action *metapb.Action, purpose string) error {
-	deadline := time.Now().Add(groupTimeout)
-	failure := api.Refusedf(api.Code_CODE_UNAVAILABLE, "it has no leader")
+	deadline, searchTime := time.Now().Add(groupTimeout), time.Now().Add(relaySearchDelay)
+	failure := api.Refusedf(api.Code_CODE_UNAVAILABLE, "it has no leader that the meta leader can reach")
 	outcome := api.Outcome_OUTCOME_REFUSED
 	for {
 		batch := &control.Batch{Actions: []*metapb.Action{action}}
@@ -262,9 +262,14 @@ func (l *leader) commitGroupAction(ctx context.Context, action *metapb.Action, p
 		if needsNoSeal {
 			return nil
 		}
+		address := batch.Address
+		if batch.StoreID == 0 && time.Now().After(searchTime) {
+			route := l.findRelayRoute(ctx, action.GroupId)
+			batch.StoreID, batch.Address, address, searchTime = route.leaderID, route.leaderAddress, route.relayAddress, time.Now().Add(relaySearchDelay)
+		}
 		if batch.StoreID != 0 {
 			attemptCtx, cancel := context.WithTimeout(ctx, actionTimeout)
-			failure = l.service.sendActions(attemptCtx, batch)[0].Error
+			failure = l.service.sendActionsVia(attemptCtx, batch, address)[0].Error
 			cancel()
 			if failure == nil {
 				return nil

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
@@ -234,10 +235,15 @@ func runOnLeader[Request, Response any](
 	for {
 		var response *Response
 		var err error
+		// answer is the error that the meta leader's handler has returned, if any.
+		var answer *api.Error
 		forward := func(value string) func(context.Context, *grpc.ClientConn) error {
 			return func(ctx context.Context, channel *grpc.ClientConn) (err error) {
 				ctx = metadata.AppendToOutgoingContext(api.WithClusterID(ctx, s.node.ClusterID()), forwardedKey, value)
 				response, err = remote(api.NewClusterClient(channel), ctx, request)
+				if len(status.Convert(err).Details()) > 0 {
+					answer = api.AsError(err)
+				}
 				return err
 			}
 		}
@@ -266,6 +272,9 @@ func runOnLeader[Request, Response any](
 		}
 		if time.Now().After(deadline) || !wakeup.Sleep(ctx, leaderRetryDelay) {
 			failure.Code, failure.Message = api.Code_CODE_UNAVAILABLE, "the meta group is unavailable: "+failure.Message
+			if answer.GetCode() == api.Code_CODE_UNAVAILABLE {
+				failure.Message = answer.Message
+			}
 			return nil, failure
 		}
 	}

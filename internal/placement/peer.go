@@ -86,6 +86,9 @@ func (p *peerServer) Report(ctx context.Context, request *metapb.ReportRequest) 
 }
 
 func (p *peerServer) RunActions(ctx context.Context, request *metapb.RunActionsRequest) (*metapb.RunActionsResponse, error) {
+	if request.RecipientAddress != "" {
+		return p.relayActions(ctx, request)
+	}
 	if err := p.checkRecipient(request.Recipient); err != nil {
 		return nil, err
 	}

@@ -42,20 +42,23 @@ const (
 	Action_KIND_CHECK Action_Kind = 7
 	// Makes the group refuse each KIND_MARK_DELETED with a lower catalog_version. Needs cluster version 4.
 	Action_KIND_SUPERSEDE_DELETIONS Action_Kind = 8
+	// Only returns the replica's summary. Needs cluster version 4.
+	Action_KIND_DESCRIBE Action_Kind = 20
 )
 
 // Enum value maps for Action_Kind.
 var (
 	Action_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "KIND_CREATE",
-		2: "KIND_CAMPAIGN",
-		3: "KIND_CHANGE_MEMBERSHIP",
-		4: "KIND_TRANSFER_LEADER",
-		5: "KIND_REMOVE",
-		6: "KIND_MARK_DELETED",
-		7: "KIND_CHECK",
-		8: "KIND_SUPERSEDE_DELETIONS",
+		0:  "KIND_UNSPECIFIED",
+		1:  "KIND_CREATE",
+		2:  "KIND_CAMPAIGN",
+		3:  "KIND_CHANGE_MEMBERSHIP",
+		4:  "KIND_TRANSFER_LEADER",
+		5:  "KIND_REMOVE",
+		6:  "KIND_MARK_DELETED",
+		7:  "KIND_CHECK",
+		8:  "KIND_SUPERSEDE_DELETIONS",
+		20: "KIND_DESCRIBE",
 	}
 	Action_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":         0,
@@ -67,6 +70,7 @@ var (
 		"KIND_MARK_DELETED":        6,
 		"KIND_CHECK":               7,
 		"KIND_SUPERSEDE_DELETIONS": 8,
+		"KIND_DESCRIBE":            20,
 	}
 )
 
@@ -1646,9 +1650,11 @@ type RunActionsRequest struct {
 	// All of one kind.
 	Actions []*Action `protobuf:"bytes,2,rep,name=actions,proto3" json:"actions,omitempty"`
 	// The addresses of the stores that the actions name.
-	Addresses     map[uint64]string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Addresses map[uint64]string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// If set, the receiver passes the request on to the recipient at this address. It needs cluster version 4.
+	RecipientAddress string `protobuf:"bytes,4,opt,name=recipient_address,json=recipientAddress,proto3" json:"recipient_address,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RunActionsRequest) Reset() {
@@ -1700,6 +1706,13 @@ func (x *RunActionsRequest) GetAddresses() map[uint64]string {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *RunActionsRequest) GetRecipientAddress() string {
+	if x != nil {
+		return x.RecipientAddress
+	}
+	return ""
 }
 
 type RunActionsResponse struct {
@@ -3110,7 +3123,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x10unread_group_ids\x18( \x03(\x04R\x0eunreadGroupIds\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc0\x04\n" +
 	"\x06Action\x121\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1d.sidelog.internal.Action.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x124\n" +
@@ -3121,7 +3134,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"replica_id\x18\x06 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05force\x18\a \x01(\bR\x05force\x12\x1b\n" +
 	"\tkeeps_log\x18\b \x01(\bR\bkeepsLog\x12'\n" +
-	"\x0fcatalog_version\x18\t \x01(\x04R\x0ecatalogVersion\"\xcc\x01\n" +
+	"\x0fcatalog_version\x18\t \x01(\x04R\x0ecatalogVersion\"\xdf\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_CREATE\x10\x01\x12\x11\n" +
@@ -3132,16 +3145,18 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x11KIND_MARK_DELETED\x10\x06\x12\x0e\n" +
 	"\n" +
 	"KIND_CHECK\x10\a\x12\x1c\n" +
-	"\x18KIND_SUPERSEDE_DELETIONS\x10\b\"\x92\x01\n" +
+	"\x18KIND_SUPERSEDE_DELETIONS\x10\b\x12\x11\n" +
+	"\rKIND_DESCRIBE\x10\x14\"\x92\x01\n" +
 	"\fActionResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\x12:\n" +
 	"\areplica\x18\x02 \x01(\v2 .sidelog.internal.ReplicaSummaryR\areplica\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\x03 \x01(\bR\tisRemoved\"\x92\x02\n" +
+	"is_removed\x18\x03 \x01(\bR\tisRemoved\"\xbf\x02\n" +
 	"\x11RunActionsRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x122\n" +
 	"\aactions\x18\x02 \x03(\v2\x18.sidelog.internal.ActionR\aactions\x12P\n" +
-	"\taddresses\x18\x03 \x03(\v22.sidelog.internal.RunActionsRequest.AddressesEntryR\taddresses\x1a<\n" +
+	"\taddresses\x18\x03 \x03(\v22.sidelog.internal.RunActionsRequest.AddressesEntryR\taddresses\x12+\n" +
+	"\x11recipient_address\x18\x04 \x01(\tR\x10recipientAddress\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"N\n" +

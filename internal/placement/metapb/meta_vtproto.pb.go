@@ -596,6 +596,7 @@ func (m *RunActionsRequest) CloneVT() *RunActionsRequest {
 	}
 	r := new(RunActionsRequest)
 	r.Recipient = m.Recipient.CloneVT()
+	r.RecipientAddress = m.RecipientAddress
 	if rhs := m.Actions; rhs != nil {
 		tmpContainer := make([]*Action, len(rhs))
 		for k, v := range rhs {
@@ -2073,6 +2074,9 @@ func (this *RunActionsRequest) EqualVT(that *RunActionsRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RecipientAddress != that.RecipientAddress {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4433,6 +4437,13 @@ func (m *RunActionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RecipientAddress) > 0 {
+		i -= len(m.RecipientAddress)
+		copy(dAtA[i:], m.RecipientAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RecipientAddress)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Addresses) > 0 {
 		for k := range m.Addresses {
 			v := m.Addresses[k]
@@ -6447,6 +6458,10 @@ func (m *RunActionsRequest) SizeVT() (n int) {
 			mapEntrySize := 1 + 8 + 1 + len(v) + protohelpers.SizeOfVarint(uint64(len(v)))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	l = len(m.RecipientAddress)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11468,6 +11483,38 @@ func (m *RunActionsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Addresses[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecipientAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecipientAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -18838,6 +18885,42 @@ func (m *RunActionsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Addresses[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecipientAddress", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RecipientAddress = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
