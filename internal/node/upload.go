@@ -179,6 +179,7 @@ func (u *Upload) Stage(ctx context.Context, source io.Reader, onReady func()) (*
 func (u *Upload) stage(ctx context.Context, source io.Reader, onReady func()) (sizeBytes uint64, err error) {
 	switch {
 	case u.reused != nil:
+		defer u.reused.Unpin() // u.staged has its own pin, which a truncation can end.
 		return u.stagePayload(ctx, nil, nil)
 	case u.isDuplicate():
 		onReady()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -58,6 +59,24 @@ func (s *Staged) Abort() {
 	s.payload.Discard()
 }
 
+// overduePollInterval is the period of releaseIfOverdue.
+const overduePollInterval = 500 * time.Millisecond
+
+// releaseIfOverdue runs until s or ctx ends. Another upload with the same ID can have appended the
+// payload, and a client that delays its commit must not keep that record's file after its truncation.
+func (s *Staged) releaseIfOverdue(ctx context.Context) {
+	for !s.payload.IsOverdue() {
+		select {
+		case <-time.After(overduePollInterval):
+		case <-s.fanout.decided:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+	s.Release()
+}
+
 // Stage writes a payload on this node and forwards it to the followers. It
 // returns once this node and request.FollowerQuorum voters have synced it, and
 // each other follower has synced it or passed its straggler deadline. ctx applies only to this
@@ -79,6 +98,7 @@ func (s *Service) Stage(ctx context.Context, request StageRequest) (*Staged, err
 	if err != nil {
 		return nil, s.toRefusal(taskCtx, err)
 	}
+	s.tasks.Go(func() { staged.releaseIfOverdue(s.ctx) })
 	return staged, nil
 }
 

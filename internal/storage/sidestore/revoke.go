@@ -67,3 +67,10 @@ func (c *chunkSource) revoke() {
 	c.payload.Unpin()
 	c.revocablePin.Unpin()
 }
+
+// IsOverdue reports whether the payload lost its last reference over readGracePeriod ago, so that no client may keep it pinned.
+func (p *Payload) IsOverdue() bool {
+	p.store.mu.Lock()
+	defer p.store.mu.Unlock()
+	return !p.state.releaseTime.IsZero() && time.Since(p.state.releaseTime) >= readGracePeriod
+}
