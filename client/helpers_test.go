@@ -151,6 +151,8 @@ type streamHooks struct {
 	afterReceive func(message any) error
 	// onError sees the error that ends a stream.
 	onError func(error)
+	// replaceError returns what the client gets instead of that error.
+	replaceError func(error) error
 }
 
 func (h streamHooks) buildConfig() client.Config {
@@ -188,6 +190,9 @@ func (s *hookedStream) RecvMsg(message any) error {
 	if err := s.ClientStream.RecvMsg(message); err != nil || s.hooks.afterReceive == nil {
 		if err != nil && s.hooks.onError != nil {
 			s.hooks.onError(err)
+		}
+		if err != nil && s.hooks.replaceError != nil {
+			return s.hooks.replaceError(err)
 		}
 		return err
 	}

@@ -38,6 +38,13 @@ func (g *Group) UploadStream(ctx context.Context, source io.Reader, options ...A
 	u := g.newUpload(applyOptions(options))
 	isConsumed := false
 	u.openSource = func() (io.Reader, error) {
+		if copied, ok := source.(replayableSource); ok && isConsumed {
+			replay, err := copied.ReplayUpload()
+			if err != nil {
+				return nil, newLocalError(api.GetCode(err), err, "upload was interrupted (%v)", u.firstFailure)
+			}
+			return replay, nil
+		}
 		if isConsumed {
 			return nil, newLocalError(api.Code_CODE_UNAVAILABLE, u.firstFailure, "upload was interrupted and its source cannot be read again")
 		}
@@ -45,6 +52,13 @@ func (g *Group) UploadStream(ctx context.Context, source io.Reader, options ...A
 		return io.MultiReader(&prefix, source), nil
 	}
 	return u.run(ctx)
+}
+
+// replayableSource is a stream that keeps a copy. Its retries have the same producer and
+// sequence, so unlike a second upload they are safe after a commit with an unknown outcome.
+type replayableSource interface {
+	// ReplayUpload returns all bytes of the stream from the start.
+	ReplayUpload() (io.Reader, error)
 }
 
 // upload is one record's way through the protocol of api.UploadRequest. Its

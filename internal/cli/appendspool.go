@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"os"
 
@@ -38,19 +37,26 @@ func (in appendInput) uploadStream(ctx context.Context, options []client.AppendO
 	spool := newInputSpool()
 	defer spool.file.Close()
 	input := io.TeeReader(watchedReader{in.openStream(ctx), in.watchdog}, spool)
-	result, err := in.group.UploadStream(ctx, input, options...)
-	if api.GetCode(err) != api.Code_CODE_UNAVAILABLE || api.AsError(err).Outcome != api.Outcome_OUTCOME_REFUSED || ctx.Err() != nil {
-		return result, err
-	}
+	return in.group.UploadStream(ctx, spooledInput{input, spool, watchedReaderAt{spool.file, in.watchdog}}, options...)
+}
+
+// spooledInput is a stream whose bytes are also written to spool, which copy reads.
+type spooledInput struct {
+	io.Reader
+	spool *inputSpool
+	copy  io.ReaderAt
+}
+
+// ReplayUpload is called by UploadStream for each retry that needs the bytes again.
+func (in spooledInput) ReplayUpload() (io.Reader, error) {
 	// The limit keeps an endless input from filling the disk.
-	_, readError := io.CopyN(io.Discard, input, api.DefaultMaxRecordBytes+1)
-	switch {
-	case readError == nil:
-		return result, err
-	case readError != io.EOF: //nolint:errorlint // Only io.EOF itself is a regular end.
-		return result, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "read upload source: %v", readError)
-	case spool.err != nil:
-		return result, fmt.Errorf("%w; its temporary copy failed: %v", err, spool.err) //nolint:errorlint // The code is that of the upload.
+	switch _, err := io.CopyN(io.Discard, in, api.DefaultMaxRecordBytes+1); {
+	case err == nil:
+		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "the rest of its source exceeds the limit of %d bytes for a temporary copy", api.DefaultMaxRecordBytes)
+	case err != io.EOF: //nolint:errorlint // Only io.EOF itself is a regular end.
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "read upload source: %v", err)
+	case in.spool.err != nil:
+		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "its temporary copy failed: %v", in.spool.err)
 	}
-	return in.group.Upload(ctx, watchedReaderAt{spool.file, in.watchdog}, spool.sizeBytes, options...)
+	return io.NewSectionReader(in.copy, 0, in.spool.sizeBytes), nil
 }
