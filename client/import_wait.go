@@ -150,8 +150,11 @@ func (o *outage) describe(group *Group) *api.Error {
 		silent := group.listSilentReplicas()
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %q is unavailable: it has no reachable majority, because %d of its %d replicas do not answer (%s)",
 			group.name, len(silent), len(group.route.Load().replicas), strings.Join(silent, ", "))
+	case cause.Code == api.Code_CODE_TIMEOUT:
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "a request to group %q timed out: %s", group.name, cause.Message)
 	case isLeaderMissing(cause):
-		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %q is unavailable: no majority of its replicas has elected a reachable leader", group.name)
+		// One replica's answer does not show whether the group has a leader.
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %q is unavailable: the client has reached no leader", group.name)
 	}
 	return cause
 }

@@ -68,8 +68,8 @@ type node struct {
 	pingTime     atomic.Int64
 	isPinging    atomic.Bool
 	isSuspected  atomic.Bool
-	// hasSlowUploads belongs to uploadRate.
-	hasSlowUploads atomic.Bool
+	// hasFastUploads belongs to uploadRate.
+	hasFastUploads atomic.Bool
 	// leadershipLossTime is readClock() at the last recordLeadershipLoss, or 0.
 	leadershipLossTime atomic.Int64
 	// isAdvertised is set once a route has named address. Until then it may be an alias of any node.

@@ -2,19 +2,19 @@ package client
 
 import "time"
 
-// A node sees an upload's progress, and returns flow-control credit, only for whole messages. If one takes
-// too long, the node's idle timeout or the client's keepalive ends an upload that is still moving.
-// After such a failure, the uploads to that node use small messages until one of them is fast.
+// gRPC takes the next message only once it has sent the previous one, so a caller sees an upload's progress
+// only for whole messages. The uploads to a node therefore use small messages until one is fast,
+// and again after a slow one has failed.
 
 const (
 	// slowChunkBytes is a quarter of a stream's initial window, so the node answers each such message with credit.
 	slowChunkBytes = 16 << 10
 	// An upload is fast if it sends rateSampleBytes, which is more than gRPC buffers of small messages, within rateSampleTime.
-	rateSampleBytes = 512 << 10
-	rateSampleTime  = 4 * time.Second
+	rateSampleBytes = 256 << 10
+	rateSampleTime  = 2 * time.Second
 )
 
-// uploadRate measures one attempt, and maintains target.hasSlowUploads.
+// uploadRate measures one attempt, and maintains target.hasFastUploads.
 type uploadRate struct {
 	target *node
 	// sampleBytes have been sent since sampleTime.
@@ -23,10 +23,10 @@ type uploadRate struct {
 }
 
 func (r *uploadRate) getChunkBytes(maxBytes int) int {
-	if r.target.hasSlowUploads.Load() {
-		return min(maxBytes, slowChunkBytes)
+	if r.target.hasFastUploads.Load() {
+		return maxBytes
 	}
-	return maxBytes
+	return min(maxBytes, slowChunkBytes)
 }
 
 func (r *uploadRate) recordChunk(sizeBytes int) {
@@ -34,13 +34,13 @@ func (r *uploadRate) recordChunk(sizeBytes int) {
 		return
 	}
 	if sizeBytes <= slowChunkBytes && time.Since(r.sampleTime) < rateSampleTime {
-		r.target.hasSlowUploads.Store(false)
+		r.target.hasFastUploads.Store(true)
 	}
 	r.sampleBytes, r.sampleTime = 0, time.Now()
 }
 
 func (r *uploadRate) recordFailure() {
 	if time.Since(r.sampleTime) >= rateSampleTime {
-		r.target.hasSlowUploads.Store(true)
+		r.target.hasFastUploads.Store(false)
 	}
 }

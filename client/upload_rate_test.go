@@ -8,12 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // throttledConn writes 6 KiB/s while isThrottled is set.
@@ -41,6 +42,12 @@ func TestUploadOnSlowLink(t *testing.T) {
 	failures := make(chan error, 100)
 	config := streamHooks{
 		method: api.Log_Upload_FullMethodName,
+		beforeSend: func(message any) error {
+			if data, isData := message.(*codec.Raw); isData && isThrottled.Load() {
+				assert.Less(t, data.Len(), 32<<10, "a caller sees progress only between messages")
+			}
+			return nil
+		},
 		afterReceive: func(message any) error {
 			isSending.Store(message.(*api.UploadResponse).GetReady() != nil)
 			return nil
@@ -48,8 +55,6 @@ func TestUploadOnSlowLink(t *testing.T) {
 		onError: func(err error) {
 			if isSending.Swap(false) {
 				failures <- err
-				// The retry stays slow for longer than the keepalive and the node's idle timeout.
-				time.AfterFunc(33*time.Second, func() { isThrottled.Store(false) })
 			}
 		},
 	}.buildConfig()
@@ -59,10 +64,11 @@ func TestUploadOnSlowLink(t *testing.T) {
 	}))
 	group, data := f.reopen(f.createGroup(), config), generateData(1, 1<<20)
 	isThrottled.Store(true)
+	// The link stays slow for longer than the keepalive and the node's idle timeout.
+	time.AfterFunc(33*time.Second, func() { isThrottled.Store(false) })
 	result, err := group.Upload(f.ctx, bytes.NewReader(data), int64(len(data)))
 	require.NoError(t, err)
 	f.requireRecord(group, result.Offset, data)
 	close(failures)
-	knownbug.ExpectFailure(t, "On a very slow link, a gRPC message can time out while its bytes move", <-failures)
-	require.NoError(t, <-failures, "the retry")
+	require.NoError(t, <-failures)
 }

@@ -9,4 +9,4 @@
 **Fix.** The responses to forwarded calls have [their own pool](bug-forwarded-uploads-deadlock.md). With that alone, the test still failed in 1 of 6 runs on a loaded machine,
 probably because a page waited 6 s in the entry node's queue. The entry node therefore repeats a read whose connection a live node has reset, and keeps the memory that it has waited for.
 
-**Test.** `TestPagesThatNodesForwardToEachOtherAreServed`.
+**Tests.** `TestPagesThatNodesForwardToEachOtherAreServed`, `TestForwardedReadIsRepeatedAfterALateReset`.

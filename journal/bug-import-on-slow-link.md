@@ -6,10 +6,6 @@
   The client heard nothing, its keepalive queued behind the payloads, and it closed the connection after 20 s. Failures lowered only
   the files in flight of their own group.
 - **Fix:** a file that fails after 3 s or more, while the import saves under 64 KiB/s for each slot, divides the import's slots by 4. A round
-  of fast files doubles them, and a round of slow ones adds a little. After a slow failure, all uploads to that node also use messages of
-  16 KiB, until one is fast. With only the first change the import takes 312 s, against 267 s with `--in-flight 2`. With the second,
-  the `append` takes 187 s.
-- **Open:** the first attempt still times out, and so do the large messages of stubs and of inline appends. Two options were considered and not built.
-  Small messages from the start would keep a stream's window at 64 KiB on a distant link, because it grows only with 128 KiB in 500 ms.
-  A longer keepalive would delay the recovery from partitions, and leave the node's timeouts, which need a count of bytes that gRPC does not export.
-- **Tests:** `TestImportSendsFewerFilesAfterTimeouts`, `TestCongestionWindow`, and `TestUploadOnSlowLink`, whose first attempt is expected to fail.
+  of fast files doubles them, and a round of slow ones adds a little. The import takes 312 s, against 267 s with `--in-flight 2`.
+  [Single messages](bug-grpc-message-on-slow-link.md) have their own fix.
+- **Tests:** `TestImportSendsFewerFilesAfterTimeouts`, `TestCongestionWindow`.

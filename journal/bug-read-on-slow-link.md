@@ -9,5 +9,4 @@
   alive, so late pings do not abandon the attempt. The same case takes 49 s, and 143 s at 1 Mbit/s.
 - **Rejected:** smaller messages cost speed on every link and leave pages as they were. Counting every byte of the client would let
   a polling command wait for ever.
-- **Open:** a node still gives each message of a download one minute. The Go client then resumes the record.
 - **Tests:** `TestTimeoutFollowsReceivedBytes`, `TestReadProgressIgnoresKeepalivesAndRepeatedBytes`.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/progress"
 )
 
 const (
@@ -24,6 +25,8 @@ type activeCall struct {
 	responses, uploadPrefixes, routedAppends *memory.Pool
 	// response is the memory of the response that the handler builds. Only the handler uses it.
 	response memory.Charge
+	// activity follows the bytes of a gRPC call in both directions.
+	activity progress.Activity
 
 	mutex sync.Mutex
 	// abort ends the call, so that it releases its request. It is nil once the handler has returned.

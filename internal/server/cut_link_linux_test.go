@@ -1,6 +1,8 @@
 package server
 
 import (
+	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestGroupIsDeletedAlthoughItsLeaderCannotReachTheMetaLeader(t *testing.T) {
@@ -46,10 +49,8 @@ func requireDeletionAcrossCutLink(t *testing.T, network *proxiedNetwork) {
 	require.True(t, network.hasBlocked.Load(), "the cut blocked no connection")
 }
 
-// Two nodes can be a group's majority, so their drains do not give the group a leader that reports.
-func TestAllNodesReportAlthoughTwoLinksOfTheMetaLeaderAreCut(t *testing.T) {
-	t.Parallel()
-	network := &proxiedNetwork{t: t}
+// startFiveMetaVoters returns the nodes of a new cluster, the meta leader first.
+func startFiveMetaVoters(t *testing.T, network *proxiedNetwork) []*devcluster.Node {
 	nodes := slices.Clone(devtest.StartCluster(t, devcluster.Config{NodeCount: 5, ConfigureNode: network.addProxy}).Nodes)
 	cluster := api.NewClusterClient(testCaller{t: t}.dial(nodes[0].Address))
 	waitUntil(t, func(check *assert.CollectT) {
@@ -60,15 +61,75 @@ func TestAllNodesReportAlthoughTwoLinksOfTheMetaLeaderAreCut(t *testing.T) {
 	require.NoError(t, err)
 	metaIndex := slices.IndexFunc(nodes, func(node *devcluster.Node) bool { return node.Advertise == before.MetaLeader })
 	nodes[0], nodes[metaIndex] = nodes[metaIndex], nodes[0]
-	network.otherCutNodes = &[2]*devcluster.Node{nodes[0], nodes[1]}
+	return nodes
+}
+
+// Two nodes can be a group's majority, so their drains do not give the group a leader that reports.
+func TestAllNodesReportAlthoughTwoLinksOfTheMetaLeaderAreCut(t *testing.T) {
+	t.Parallel()
+	network := &proxiedNetwork{t: t}
+	nodes := startFiveMetaVoters(t, network)
+	network.otherCutNodes = []*[2]*devcluster.Node{{nodes[0], nodes[1]}}
 	network.cutNodes.Store(&[2]*devcluster.Node{nodes[0], nodes[2]})
-	cluster = api.NewClusterClient(testCaller{t: t}.dial(nodes[3].Address))
+	cluster := api.NewClusterClient(testCaller{t: t}.dial(nodes[3].Address))
 	waitUntil(t, func(check *assert.CollectT) {
 		status, err := cluster.GetClusterStatus(t.Context(), &api.GetClusterStatusRequest{})
 		require.NoError(check, err)
 		require.Contains(check, []string{nodes[3].Advertise, nodes[4].Advertise}, status.MetaLeader)
 		for _, node := range status.Nodes {
 			require.True(check, node.Live, node.Address)
+		}
+	})
+}
+
+func splitByMembership(nodes []*devcluster.Node, route *api.Route) (members, others []*devcluster.Node) {
+	for _, node := range nodes {
+		if slices.Contains(route.Replicas, node.Advertise) {
+			members = append(members, node)
+		} else {
+			others = append(others, node)
+		}
+	}
+	return members, others
+}
+
+// In a ring, no node reaches more nodes than the meta leader. The group works on the two that it misses.
+func TestGroupIsDeletedInARingOfNodes(t *testing.T) {
+	t.Parallel()
+	network, c := &proxiedNetwork{t: t}, testCaller{t: t}
+	nodes := startFiveMetaVoters(t, network)
+	cluster := api.NewClusterClient(c.dial(nodes[0].Address))
+	var route *api.Route
+	for index := 0; !slices.Contains(route.GetReplicas(), nodes[0].Advertise); index++ {
+		var err error
+		route, err = getSingleRoute(cluster.CreateGroups(t.Context(), &api.CreateGroupsRequest{Groups: []string{fmt.Sprint("g", index)}}))
+		require.NoError(t, err)
+	}
+	members, others := splitByMembership(nodes[1:], route)
+	for _, node := range members {
+		waitUntil(t, func(check *assert.CollectT) {
+			_, err := c.dialLog(node).GetGroup(withDirectRouting(t.Context()), &api.GetGroupRequest{Group: route.Group, Consistency: api.Consistency_CONSISTENCY_FOLLOWER})
+			require.NoError(check, err)
+		})
+	}
+	network.otherCutNodes = []*[2]*devcluster.Node{{nodes[0], members[0]}, {others[0], members[1]}, {others[1], members[0]}, {others[0], others[1]}}
+	network.cutNodes.Store(&[2]*devcluster.Node{nodes[0], members[1]})
+	var status *api.ClusterStatus
+	waitUntil(t, func(check *assert.CollectT) {
+		require.Equal(check, http.StatusOK, c.send("POST", members[0].Address, "/v1/groups/"+route.Group+"/records", nil).StatusCode)
+		var err error
+		status, err = cluster.GetClusterStatus(t.Context(), &api.GetClusterStatusRequest{})
+		require.NoError(check, err)
+		require.Len(check, slices.DeleteFunc(status.Nodes, (*api.NodeStatus).GetLive), len(members))
+	})
+	var violation error
+	if status.UnavailableGroupCount > 0 {
+		violation = fmt.Errorf("status counts %d unavailable groups", status.UnavailableGroupCount)
+	}
+	knownbug.ExpectFailure(t, "A working group counts as unavailable if no meta leader can reach its majority", violation)
+	waitUntil(t, func(check *assert.CollectT) {
+		if _, err := cluster.DeleteGroup(t.Context(), &api.DeleteGroupRequest{Group: route.Group}); api.GetCode(err) != api.Code_CODE_GROUP_NOT_FOUND {
+			require.NoError(check, err)
 		}
 	})
 }

@@ -30,8 +30,8 @@ type proxiedNetwork struct {
 	t *testing.T
 	// cutNodes holds the two nodes between which no byte passes.
 	cutNodes atomic.Pointer[[2]*devcluster.Node]
-	// otherCutNodes holds a second cut link, or nil. It must be set before cutNodes.
-	otherCutNodes *[2]*devcluster.Node
+	// otherCutNodes holds further cut links. It must be set before cutNodes.
+	otherCutNodes []*[2]*devcluster.Node
 	// isOneWay limits the cut to the connections that the first of cutNodes dials.
 	isOneWay bool
 	// hasBlocked is set once the cut has held bytes.
@@ -40,6 +40,15 @@ type proxiedNetwork struct {
 	connectDelay atomic.Int64
 	// lostResponse matches the next response that is dropped with its connection.
 	lostResponse atomic.Pointer[regexp.Regexp]
+	// lossDelay is how long that connection is silent before.
+	lossDelay    time.Duration
+	interception atomic.Pointer[interception]
+}
+
+// interception answers the next request that matches pattern in place of its node.
+type interception struct {
+	pattern       *regexp.Regexp
+	buildResponse func() string
 }
 
 // addProxy implements devcluster.Config.ConfigureNode.
@@ -70,7 +79,7 @@ func (n *proxiedNetwork) relayConnection(dialer net.Conn, acceptorIndex int, acc
 		return (side == 1 || (side == 0 && !n.isOneWay)) && hasDialed(nodes[1-side], dialer)
 	}
 	isCut := sync.OnceValue(func() bool {
-		return isBetween(n.cutNodes.Load()) || (n.otherCutNodes != nil && isBetween(n.otherCutNodes))
+		return isBetween(n.cutNodes.Load()) || slices.ContainsFunc(n.otherCutNodes, isBetween)
 	})
 	copyStream := func(destination, source net.Conn) {
 		defer destination.Close()
@@ -80,7 +89,12 @@ func (n *proxiedNetwork) relayConnection(dialer net.Conn, acceptorIndex int, acc
 				<-n.t.Context().Done()
 			}
 			if pattern := n.lostResponse.Load(); pattern != nil && pattern.Match(data) && n.lostResponse.CompareAndSwap(pattern, nil) {
+				wakeup.Sleep(n.t.Context(), n.lossDelay)
 				return 0, net.ErrClosed
+			}
+			if next := n.interception.Load(); next != nil && next.pattern.Match(data) && n.interception.CompareAndSwap(next, nil) {
+				_, err := io.WriteString(source, next.buildResponse())
+				return len(data), err
 			}
 			return destination.Write(data)
 		}), source)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -105,4 +106,21 @@ func TestForwardedDownloadsThatWaitForMinOffsetBlockNoOther(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, 1, response.Record.Offset)
 	}
+}
+
+// The reset comes after electionTimeout, so the router would not repeat the read.
+func TestForwardedReadIsRepeatedAfterALateReset(t *testing.T) {
+	t.Parallel()
+	network := &proxiedNetwork{t: t, lossDelay: electionTimeout}
+	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{ConfigureNode: network.addProxy})
+	c.appendRecord(c.leader.Address, "g", []byte("lost page"))
+	// No replication of the record may match the pattern.
+	for _, node := range c.Nodes {
+		_, err := c.dialLog(node).Read(t.Context(), &api.ReadRequest{Group: "g", Consistency: api.Consistency_CONSISTENCY_FOLLOWER, MinOffset: 1})
+		require.NoError(t, err)
+	}
+	network.lostResponse.Store(regexp.MustCompile("lost page"))
+	_, err := c.dialLog(c.outsider).Read(t.Context(), &api.ReadRequest{Group: "g"})
+	require.NoError(t, err)
+	require.Nil(t, network.lostResponse.Load(), "no response was dropped")
 }

@@ -138,14 +138,14 @@ func (r *router) route(ctx context.Context, call *routedCall) error {
 		}
 		hasTimedOut := time.Since(startTime) >= electionTimeout
 		// One attempt on a hung leader can outlast both electionTimeout and a leadership transfer to this node.
-		if hasTimedOut && call.isRead && wasFollower && r.isLocalLeader(call.group) {
+		if hasTimedOut && wasFollower && r.isLocalLeader(call.group) {
 			if err = call.runLocally(call.groupID); !call.isRetriable(err) {
 				return err
 			}
+			search.recordFailure(err)
 		}
 		if hasTimedOut || !search.hasNewOptions && !wakeup.Sleep(ctx, delay) {
-			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %q has had no reachable leader with a majority for %s: %s",
-				call.group, time.Since(startTime).Round(time.Second), api.AsError(err).Message)
+			return search.newTimeoutError(time.Since(startTime).Round(time.Second), err)
 		}
 		if err = call.runLocally(call.groupID); !call.isRetriable(err) {
 			return err
@@ -169,11 +169,29 @@ type routeSearch struct {
 	// hasSeenDeletion is set once a node has called the group deleted, so this node's replica may be outdated.
 	hasSeenDeletion bool
 	triedNodes      map[string]bool
+	// cause is the round's first CODE_UNAVAILABLE, or nil. The refusals of the followers that are tried after it explain nothing.
+	cause *api.Error
+}
+
+func (s *routeSearch) recordFailure(err error) {
+	if s.cause == nil && api.GetCode(err) == api.Code_CODE_UNAVAILABLE {
+		s.cause = api.AsError(err)
+	}
+}
+
+func (s *routeSearch) newTimeoutError(duration time.Duration, lastError error) error {
+	if s.cause != nil {
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "no node has served the request for group %q in %s: %s", s.call.group, duration, s.cause.Message)
+	}
+	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s finds no reachable leader of group %q after %s: %s",
+		s.instance.server.config.Advertise, s.call.group, duration, api.AsError(lastError).Message)
 }
 
 // tryOtherNodes is one round after this node's failure localError. It tries the presumed leaders, and then every replica.
 func (s *routeSearch) tryOtherNodes(ctx context.Context, localError error) error {
 	s.hasNewOptions, s.triedNodes = false, map[string]bool{"": true, s.instance.server.config.Advertise: true}
+	s.cause = nil
+	s.recordFailure(localError)
 	localFailure := api.AsError(localError)
 	presumedLeaders := []string{localFailure.LeaderAddress}
 	if !s.call.isRedirected {
@@ -212,6 +230,7 @@ func (s *routeSearch) tryNodes(ctx context.Context, err error, addresses ...stri
 			continue
 		}
 		if err = s.call.forward(hop{link, s.mayRelay}, s.call.groupID); s.call.isRetriable(err) {
+			s.recordFailure(err)
 			addresses = append([]string{api.AsError(err).LeaderAddress}, addresses...)
 			s.hasSeenDeletion = s.hasSeenDeletion || api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND
 		} else if !s.call.isRedirected {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/mem"
 
@@ -57,6 +58,19 @@ type uploadRelay struct {
 	admitted    chan struct{}
 	// hasSentCommit is set before the commit message is sent. Until then the upload has appended nothing.
 	hasSentCommit atomic.Bool
+	// reportTime is when reportPiece last sent a message.
+	reportTime time.Time
+}
+
+// pieceReportInterval is well below the leader's idle timeouts.
+const pieceReportInterval = 5 * time.Second
+
+// reportPiece sends an empty data message, so that the leader waits for a message that is still arriving here.
+func (r *uploadRelay) reportPiece() {
+	if time.Since(r.reportTime) >= pieceReportInterval {
+		r.reportTime = time.Now()
+		_ = r.leader.SendMsg(&api.UploadRequest{Step: &api.UploadRequest_Data{}}) // run receives the cause of a failure.
+	}
 }
 
 func (r *uploadRelay) run() error {
@@ -107,6 +121,7 @@ func (r *uploadRelay) convertError(err error) error {
 // copyRequests returns nil after the commit message, or once the leader has ended the stream.
 func (r *uploadRelay) copyRequests() (err error) {
 	call := r.leader.call
+	call.onPiece, r.reportTime = r.reportPiece, time.Now()
 	for !r.hasSentCommit.Load() && err == nil {
 		if call.isAdmittedUpload = r.prefixBytes <= 0; call.isAdmittedUpload {
 			r.releasePrefix()

@@ -43,6 +43,9 @@ type grpcCall struct {
 	// Only the receiving goroutine uses these.
 	header [messageHeaderBytes]byte
 	window receiveWindow
+	sample readSample
+	// onPiece, if set, is called after each piece of a message that is read in pieces.
+	onPiece func()
 	// isAdmittedUpload means that the node consumes the data as it arrives.
 	isAdmittedUpload bool
 }

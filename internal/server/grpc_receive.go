@@ -132,11 +132,8 @@ func (c *grpcCall) admitMessage(sizeBytes int64) error {
 }
 
 func (c *grpcCall) readBody(sizeBytes int64) (mem.BufferSlice, error) {
-	if c.hasManyRequests {
-		c.growWindowIfBusy(sizeBytes)
-	}
 	c.startReceiving(sizeBytes)
-	body, err := c.transport.Read(int(sizeBytes))
+	body, err := c.readPieces(sizeBytes)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the stream ended within a message of %d bytes", sizeBytes)
 	}

@@ -107,8 +107,9 @@ func (c *activeCall) trackBuffers(buffers mem.BufferSlice, costBytes int64) mem.
 	// gRPC drops a message without freeing it if the stream is reset at that moment.
 	queued.cleanup = runtime.AddCleanup(queued, func(release func()) { release() }, queued.release)
 	buffers = buffers[:len(buffers)-1]
-	for ; len(queued.data) >= progressStepBytes+minTrackedBytes; queued.data = queued.data[progressStepBytes:] {
-		buffers = append(buffers, mem.NewBuffer(new(queued.data[:progressStepBytes]), progressRecorder{call: c}))
+	for endBytes := activityStepBytes; len(queued.data) >= activityStepBytes+minTrackedBytes; endBytes += activityStepBytes {
+		buffers = append(buffers, mem.NewBuffer(new(queued.data[:activityStepBytes]), progressRecorder{call: c, endBytes: endBytes}))
+		queued.data = queued.data[activityStepBytes:]
 	}
 	return append(buffers, mem.NewBuffer(&queued.data, queued))
 }
@@ -117,9 +118,15 @@ func (c *activeCall) trackBuffers(buffers mem.BufferSlice, costBytes int64) mem.
 type progressRecorder struct {
 	mem.NopBufferPool
 	call *activeCall
+	// endBytes is where the part ends in the message.
+	endBytes int
 }
 
-func (r progressRecorder) Put(*[]byte) { r.call.recordSendProgress() }
+func (r progressRecorder) Put(*[]byte) {
+	if r.call.activity.Record(); r.endBytes%progressStepBytes == 0 {
+		r.call.recordSendProgress()
+	}
+}
 
 func (*queuedMessage) Get(sizeBytes int) *[]byte { return codec.Pool{}.Get(sizeBytes) }
 

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/progress"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 
 	// transferIdleTimeout ends an upload or download whose client moves no bytes.
 	transferIdleTimeout = time.Minute
+	// activityStepBytes is the part of a response that restarts transferIdleTimeout.
+	activityStepBytes = 64 << 10
 	// commitIdleTimeout ends a staged upload that is not committed. It is long
 	// because an ordered import commits a file only after all earlier ones.
 	commitIdleTimeout = 10 * time.Minute
@@ -81,27 +85,38 @@ func (l *slotLimit) release() { l.used.Add(-1) }
 
 // idleGuard puts a timeout on the blocking calls of a gRPC stream.
 type idleGuard struct {
-	expired chan error
+	expired  chan error
+	activity *progress.Activity
 }
 
 // runWithIdleGuard runs handle and returns its result, or returns as soon as a
 // guarded call times out. gRPC has no deadline per message; only a return from
 // the handler unblocks the call, so handle runs on its own goroutine.
-func runWithIdleGuard(handle func(idleGuard) error) error {
+func runWithIdleGuard(activity *progress.Activity, handle func(idleGuard) error) error {
 	results := make(chan error, 2)
-	go func() { results <- handle(idleGuard{expired: results}) }()
+	go func() { results <- handle(idleGuard{results, activity}) }()
 	return <-results
 }
 
-// call runs operation. If it takes longer than timeout, the RPC fails, and so
+// call runs operation. If it moves no bytes for timeout, the RPC fails, and so
 // does call, whatever operation returned. The handler must then stop.
 func (g idleGuard) call(timeout time.Duration, operation func() error) error {
 	newError := func() error {
 		return api.Refusedf(api.Code_CODE_TIMEOUT, "the client left the stream idle for %s", timeout)
 	}
-	timer := time.AfterFunc(timeout, func() { g.expired <- newError() })
+	var hasEnded atomic.Bool
+	var timer *time.Timer
+	timer = time.AfterFunc(math.MaxInt64, func() {
+		if remainingTime := g.activity.GetRemainingTime(timeout); remainingTime > 0 && !hasEnded.Load() {
+			timer.Reset(remainingTime)
+		} else if !hasEnded.Swap(true) {
+			g.expired <- newError()
+		}
+	})
+	timer.Reset(timeout) // The function must not run before timer is assigned.
+	defer timer.Stop()
 	err := operation()
-	if !timer.Stop() {
+	if hasEnded.Swap(true) {
 		return newError()
 	}
 	return err

@@ -17,7 +17,7 @@ func TestIdleGuardFailsTheRPCAndTheLateCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		unblock, lateResult := make(chan struct{}), make(chan error)
 		startTime := time.Now()
-		err := runWithIdleGuard(func(guard idleGuard) error {
+		err := runWithIdleGuard(nil, func(guard idleGuard) error {
 			// Time outside a guarded call does not count.
 			time.Sleep(time.Hour)
 			lateResult <- guard.call(time.Minute, func() error { <-unblock; return nil })

@@ -195,7 +195,7 @@ func (l *logService) ReadRecord(request *api.ReadRecordRequest, stream api.Log_R
 	}
 	defer l.limits.streams.release()
 	// A stalled reader pins the side file and a read buffer, hence the idle timeout.
-	return runWithIdleGuard(func(guard idleGuard) error {
+	return runWithIdleGuard(&getActiveCall(stream.Context()).activity, func(guard idleGuard) error {
 		send := func(message any) error {
 			return guard.call(transferIdleTimeout, func() error { return stream.SendMsg(message) })
 		}

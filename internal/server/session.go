@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/peer/pacing"
@@ -19,6 +20,8 @@ type session struct {
 	flow     *pacing.Flow
 	identity *security.Identity
 	isGRPC   bool
+	// fastRate is that of the latest fast readSample of any call, or nil.
+	fastRate atomic.Pointer[fastRate]
 	// origin is set in the session of one forwarded request, which has the original caller's identity and no calls.
 	origin        *origin
 	encodeOnce    sync.Once

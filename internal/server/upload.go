@@ -10,6 +10,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/internal/node"
+	"github.com/milvale/sidelog/internal/progress"
 )
 
 // uploadStream runs the protocol described at api.UploadRequest. It is also the
@@ -39,7 +40,7 @@ func (l *logService) Upload(stream api.Log_UploadServer) (err error) {
 	if err := l.limits.uploads.acquire(); err != nil {
 		return err
 	}
-	return runWithIdleGuard(func(guard idleGuard) error {
+	return runWithIdleGuard(&getActiveCall(stream.Context()).activity, func(guard idleGuard) error {
 		defer l.limits.uploads.release()
 		return l.runUpload(&uploadStream{stream: stream, guard: guard})
 	})
@@ -82,7 +83,7 @@ func (l *logService) receiveUpload(u *uploadStream, upload *node.Upload, header 
 	if u.hasPrefix = header.GetSizeBytes() < api.SideloadThresholdBytes; u.hasPrefix {
 		u.prefixBytes = api.SideloadThresholdBytes
 	}
-	staged, err := upload.Stage(ctx, u, func() {
+	staged, err := upload.Stage(progress.WithActivity(ctx, u.guard.activity), u, func() {
 		if upload.NeedsData() {
 			u.sendReady()
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/progress"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
@@ -110,7 +111,11 @@ func (r *sourceReader) waitForChunk(ctx context.Context, chunk *sidestore.Chunk)
 		case <-ctx.Done():
 			return isSlow, context.Cause(ctx)
 		case <-idleTimer.C:
-			return isSlow, api.Refusedf(api.Code_CODE_TIMEOUT, "upload received no data for %v", sourceIdleTimeout)
+			remainingTime := progress.GetActivity(ctx).GetRemainingTime(sourceIdleTimeout)
+			if remainingTime == 0 {
+				return isSlow, api.Refusedf(api.Code_CODE_TIMEOUT, "upload received no data for %v", sourceIdleTimeout)
+			}
+			idleTimer.Reset(remainingTime)
 		case <-slowTimer.C:
 			if isSlow, err = r.releaseAdmissionIfSlow(time.Since(startTime)); err != nil {
 				return false, err
