@@ -30,6 +30,9 @@ func (h workerHost) Fetch(request replica.FetchRequest) {
 		ctx, cancel := n.bindContext(request.Context)
 		defer cancel()
 		defer n.degradation.trackFetch()()
+		if request.UsesReserve {
+			defer n.files.LendQuorumRoom(request.GroupID, request.Manifest.UploadId)()
+		}
 		err := n.transfer.Fetch(ctx, request.GroupID, request.Manifest, request.Sources, request.Urgent)
 		if err != nil && n.stageRetainedFile(ctx, request) {
 			err = nil

@@ -240,22 +240,3 @@ func TestTruncationCommitsAfterManySmallTruncations(t *testing.T) {
 		knownbug.ExpectFailure(t, "At zero free bytes, hundreds of tiny truncations spend the reserve", g.tryTruncation(smallRecordCount+1))
 	}, withTinyReserve)
 }
-
-// FUL-4.
-func TestTruncationCommitsWithAFullFollowerThatMissedAnAppend(t *testing.T) {
-	t.Parallel()
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		g, follower := c.createGroup(), c.nodes[2]
-		g.appendRecords(generateData(1, 1000))
-		g.requireRecordsOnAll(0, generateData(1, 1000))
-		follower.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
-		time.Sleep(5 * time.Second)
-		g.appendRecords([]byte("record"))
-		time.Sleep(time.Second)
-		c.nodes[1].stop()
-		violation := g.tryTruncation(1)
-		follower.setFaults(faultfs.Faults{})
-		require.NoError(t, g.tryTruncation(1))
-		knownbug.ExpectFailure(t, "A full follower that has missed an append cannot complete a majority", violation)
-	}, withTinyReserve)
-}

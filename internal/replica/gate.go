@@ -34,6 +34,7 @@ type gateState struct {
 	retryCount       int
 	lastBlockedIndex uint64
 	stall            applyStall
+	uncommitted      uncommittedEntry
 }
 
 // admitAppend cuts m before the first entry that cannot be stored. It reports whether to pass m to Raft.
@@ -42,6 +43,7 @@ func (gate *gateState) admitAppend(r *replica, fromStore uint64, m *Envelope) bo
 	if m.Term < r.raft.GetTerm() || m.Index < r.raft.GetCommit() {
 		return true // Raft appends none of its entries.
 	}
+	gate.uncommitted.observeAppend(m, r.set.tickCount)
 	if gate.blockedIndex != 0 {
 		if m.Term != gate.blockedTerm {
 			gate.blockedIndex = 0
@@ -49,7 +51,12 @@ func (gate *gateState) admitAppend(r *replica, fromStore uint64, m *Envelope) bo
 			return false // A rejection would make the leader resend the blocked entries.
 		}
 	}
-	count := r.countStorable(m.Entries[:r.prepareAppend(m)], gate.isQuorumWaiting(m))
+	entries := m.Entries[:r.prepareAppend(m)]
+	count := r.countStorable(entries, gate.isQuorumWaiting(m))
+	usesReserve := r.mayStoreInReserve(m, entries[count:])
+	if usesReserve {
+		count += r.storeInReserve(entries[count:])
+	}
 	if count == len(m.Entries) {
 		if m.Index+uint64(count) >= gate.blockedIndex {
 			gate.blockedIndex = 0
@@ -57,13 +64,19 @@ func (gate *gateState) admitAppend(r *replica, fromStore uint64, m *Envelope) bo
 		return true
 	}
 	refused := m.CutEntries(count)
-	r.drainReady()
-	if term, ok := r.log.GetTerm(m.Index); ok && term == m.LogTerm {
+	if r.hasEntryBefore(m) {
 		gate.block(refused[0].GetIndex(), m.Term)
 		r.activate()
-		gate.fetches.fetchPayloads(r, fromStore, refused, m.Commit)
+		gate.fetches.fetchPayloads(r, fromStore, refused, m.Commit, usesReserve)
 	}
 	return true
+}
+
+// hasEntryBefore reports whether the log holds the entry that the entries of m follow. Otherwise Raft rejects m.
+func (r *replica) hasEntryBefore(m *Envelope) bool {
+	r.drainReady()
+	term, isStored := r.log.GetTerm(m.Index)
+	return isStored && term == m.LogTerm
 }
 
 // isQuorumWaiting reports whether m repeats a refused entry that has not committed

@@ -90,6 +90,8 @@ type FetchRequest struct {
 	Sources []uint64
 	// Urgent means that a quorum may be waiting for the payload.
 	Urgent bool
+	// UsesReserve means that a quorum is waiting for the payload, which may use the room of disk.PurposeQuorum.
+	UsesReserve bool
 }
 
 // StoreStatus is what the failure detector knows about a store.

@@ -25,8 +25,8 @@ type payloadFetch struct {
 	manifest    *pb.Manifest
 	ctx         context.Context
 	// cancel ends ctx. It is set while the fetch runs.
-	cancel   context.CancelFunc
-	isUrgent bool
+	cancel                context.CancelFunc
+	isUrgent, usesReserve bool
 	// commitCheckTick is when to ask whether the entry has committed, or 0.
 	commitCheckTick uint64
 	// leaderStore sent the entry.
@@ -40,8 +40,8 @@ type payloadFetches struct {
 }
 
 // fetchPayloads starts fetching the first missing payloads of entries.
-func (f *payloadFetches) fetchPayloads(r *replica, leaderStore uint64, entries []*logstore.RaftEntry, commit uint64) {
-	if r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceExhausted {
+func (f *payloadFetches) fetchPayloads(r *replica, leaderStore uint64, entries []*logstore.RaftEntry, commit uint64, usesReserve bool) {
+	if !usesReserve && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceExhausted {
 		return
 	}
 	payloadCount := 0
@@ -64,6 +64,7 @@ func (f *payloadFetches) fetchPayloads(r *replica, leaderStore uint64, entries [
 		}
 		// A retry at a new leader may have moved the payload to another index.
 		fetch.index, fetch.term, fetch.leaderStore, fetch.commitCheckTick = entry.GetIndex(), entry.GetTerm(), leaderStore, 0
+		fetch.usesReserve = usesReserve
 		isRunning, isUncommitted := fetch.cancel != nil, fetch.index > commit
 		isStuck := isUncommitted && (isRepeated || entry.GetTerm() < r.gate.blockedTerm)
 		isUrgent := isStuck || r.set.mayQuorumNeedStore(r.getDescriptor())
@@ -85,7 +86,7 @@ func (f *payloadFetches) startFetch(s *Set, group *pb.Descriptor, fetch *payload
 		fetch.ctx, fetch.cancel = context.WithCancel(context.Background())
 		f.runningCount++
 	}
-	request.Context, request.Index, request.Term = fetch.ctx, fetch.index, fetch.term
+	request.Context, request.Index, request.Term, request.UsesReserve = fetch.ctx, fetch.index, fetch.term, fetch.usesReserve
 	s.Host.Fetch(request)
 }
 

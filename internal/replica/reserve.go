@@ -65,9 +65,5 @@ func (s *sequencer) freesConsumedRecords(moved *api.Cursor) bool {
 // Without a quorum of other stores, every later entry waits for this one, even if it has committed.
 func (r *replica) defersCommand(command *pb.Command) bool {
 	return (command.GetFence() != nil || command.GetSetCursor() != nil || command.GetSettingChange() != nil) &&
-		r.log.GroupID() != MetaGroupID && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceReserveLow &&
-		r.members.hasQuorum(func(storeID uint64) bool {
-			store := r.set.Host.GetStore(storeID)
-			return store.Live && !store.Stalled && store.Space < disk.SpaceReserveLow
-		})
+		r.log.GroupID() != MetaGroupID && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceReserveLow && r.hasQuorumOfOtherStores()
 }

@@ -38,15 +38,10 @@ func (a *Account) getInodeLimitLocked() spaceLimit {
 	return newSpaceLimit((a.inodes.freeCount-a.pendingInodeCount)*bytesPerInode, a.inodes.totalCount*bytesPerInode, a.mainStoreBytes)
 }
 
-// ReserveInode reserves the inode of a side file, or fails with ErrNoSpace. Catch-up may use more than an import.
-func (a *Account) ReserveInode(isCatchUp bool) (err error) {
+// ReserveInode reserves the inode of a side file, or fails with ErrNoSpace.
+func (a *Account) ReserveInode(purpose Purpose) (err error) {
 	a.updateAccount(func() {
-		limit := a.getInodeLimitLocked()
-		headroomBytes := limit.getImportHeadroomBytes()
-		if isCatchUp {
-			headroomBytes = limit.getCatchUpHeadroomBytes()
-		}
-		if headroomBytes < bytesPerInode {
+		if limit := a.getInodeLimitLocked(); limit.getHeadroomBytes(purpose) < bytesPerInode {
 			err = fmt.Errorf("%w: the file system has %d free inodes, and none above the reserve", ErrNoSpace, max(limit.availableBytes/bytesPerInode, 0))
 			return
 		}

@@ -76,6 +76,7 @@ const (
 //	2.5  catch-up fetches stop
 //	2    small writes stop
 //	1    exhausted
+//	0.5  the quorum room ends
 type spaceLimit struct{ availableBytes, unitBytes int64 }
 
 // newSpaceLimit scales the reserve with a small disk: 4 MiB per unit at 64 MiB,
@@ -144,6 +145,10 @@ type Account struct {
 	ballastBytes int64
 	// commitBallastBytes is the size of ballast and startBallast at the last poll or ENOSPC.
 	commitBallastBytes int64
+	// startBallastBytes is the size of startBallast at the last poll.
+	startBallastBytes int64
+	// quorumBytes is the total of ChargeQuorumRoom since the level was below SpaceExhausted.
+	quorumBytes int64
 	// The size and time of the last refused reservation.
 	refusedBytes int64
 	refusalTime  time.Time
@@ -225,17 +230,18 @@ func (a *Account) updateAccount(change func()) {
 	if staysLow || max(a.diskFreeBytes, 0)+a.commitBallastBytes < startBytes*3/4 {
 		level = SpaceReserveLow
 	}
+	if level < SpaceExhausted {
+		a.quorumBytes = 0
+	}
 	a.level.Store(uint32(level))
 }
 
-// Reserve reserves the space of a side file, or fails with ErrNoSpace. Catch-up may use more than an import.
-func (a *Account) Reserve(sizeBytes int64, isCatchUp bool) (err error) {
+// Reserve reserves the space of a side file, or fails with ErrNoSpace.
+func (a *Account) Reserve(sizeBytes int64, purpose Purpose) (err error) {
 	a.updateAccount(func() {
 		quota, disk := a.getLimitsLocked()
-		headroomBytes := min(quota.getImportHeadroomBytes(), disk.getImportHeadroomBytes())
-		if isCatchUp {
-			headroomBytes = min(quota.getCatchUpHeadroomBytes(), disk.getCatchUpHeadroomBytes())
-		} else if headroomBytes < minImportBytes {
+		headroomBytes := min(quota.getHeadroomBytes(purpose), disk.getHeadroomBytes(purpose))
+		if purpose == PurposeImport && headroomBytes < minImportBytes {
 			headroomBytes = 0 // As SpaceImportsRefused reports.
 		}
 		if sizeBytes > headroomBytes {
@@ -355,7 +361,7 @@ func (a *Account) pollFileSystem() {
 	var quota, disk spaceLimit
 	ballastBytes, rewriteBytes, startBytes := a.ballast.measureBytes(), a.rewriteBallast.measureBytes(), a.startBallast.measureBytes()
 	a.updateAccount(func() {
-		a.ballastBytes, a.commitBallastBytes = ballastBytes+rewriteBytes, ballastBytes+startBytes
+		a.ballastBytes, a.commitBallastBytes, a.startBallastBytes = ballastBytes+rewriteBytes, ballastBytes+startBytes, startBytes
 		a.diskTotalBytes = int64(min(usage.TotalBytes, unlimitedBytes))
 		a.diskFreeBytes = int64(min(usage.AvailBytes, unlimitedBytes)) - (a.consumedBytes - consumedBefore)
 		quota, disk = a.getLimitsLocked()

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
@@ -152,6 +153,9 @@ func (l *Log) addReference(entry *Entry, manifest *pb.Manifest) error {
 	l.trackCommit(entry.Index)
 	return nil
 }
+
+// GetSpaceAccount returns the account of the volume that holds the log.
+func (l *Log) GetSpaceAccount() *disk.Account { return l.store.config.Files.GetAccount() }
 
 // HoldPayload reports whether the payload is synced on this node, and if so
 // keeps it until ReleasePayloads, so that an Append in between cannot fail (I4).

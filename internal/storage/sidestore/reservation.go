@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
@@ -31,10 +32,36 @@ func (s *Store) computeInitialReservation(request StageRequest) int64 {
 	}
 }
 
+// LendQuorumRoom lets a copy of the upload use the room of disk.PurposeQuorum, until the call of endLoan.
+func (s *Store) LendQuorumRoom(groupID uint64, uploadID []byte) (endLoan func()) {
+	key := uploadKey{groupID, string(uploadID)}
+	addLoans := func(count int) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.quorumLoanCounts[key] += count; s.quorumLoanCounts[key] == 0 {
+			delete(s.quorumLoanCounts, key)
+		}
+	}
+	addLoans(1)
+	return func() { addLoans(-1) }
+}
+
+func (w *Writer) getPurpose() disk.Purpose {
+	switch class := w.GetClass(); {
+	case w.usesQuorumRoom:
+		return disk.PurposeQuorum
+	case class == scheduler.ClassQuorum || class == scheduler.ClassCatchUp:
+		return disk.PurposeCatchUp
+	default:
+		return disk.PurposeImport
+	}
+}
+
 // reserveSpaceLocked reserves the inode and the initial bytes. It needs Store.mu.
 func (w *Writer) reserveSpaceLocked() (err error) {
 	s := w.store
-	if err := s.space.ReserveInode(w.mayUseReserve()); err != nil {
+	w.usesQuorumRoom = s.quorumLoanCounts[w.key] > 0 && !w.request.IsPacedByClient
+	if err := s.space.ReserveInode(w.getPurpose()); err != nil {
 		return err
 	}
 	isReplaced := func(state *payloadState) bool {
@@ -43,7 +70,7 @@ func (w *Writer) reserveSpaceLocked() (err error) {
 	if !w.request.IsPacedByClient && slices.ContainsFunc(s.payloads[w.key], isReplaced) {
 		w.replacedBytes, err = w.reservedBytes, s.space.ReserveReplacement(w.reservedBytes)
 	} else {
-		err = s.space.Reserve(w.reservedBytes, w.mayUseReserve())
+		err = s.space.Reserve(w.reservedBytes, w.getPurpose())
 	}
 	if err != nil {
 		s.space.EndInodeReservation(false)
@@ -61,7 +88,7 @@ func (w *Writer) growReservationLocked(requiredBytes int64) (err error) {
 		targets = []int64{min(disk.RoundUpToBlock(w.request.SizeBytes), w.pauseOffset+reservationFactor*(requiredBytes-w.pauseOffset))}
 	}
 	for _, targetBytes := range targets {
-		if err = w.store.space.Reserve(targetBytes-w.reservedBytes, w.mayUseReserve()); err == nil {
+		if err = w.store.space.Reserve(targetBytes-w.reservedBytes, w.getPurpose()); err == nil {
 			w.reservedBytes = targetBytes
 			return nil
 		}

@@ -107,6 +107,8 @@ type Store struct {
 	recycledFiles  recycledFileList
 	retainOrphans  bool
 	directorySync  directorySyncState
+	// quorumLoanCounts counts the running loans of LendQuorumRoom.
+	quorumLoanCounts map[uploadKey]int
 }
 
 // Open creates the side directory durably and starts the background work. It
@@ -128,6 +130,8 @@ func Open(config Config) (*Store, error) {
 		links:         map[FileName]*link{},
 		stagedNames:   map[string]struct{}{},
 		orphans:       map[string]*orphan{},
+
+		quorumLoanCounts: map[uploadKey]int{},
 	}
 	s.ioDone.L = &s.mu
 	s.closeOnce = sync.OnceValue(s.shutDown)

@@ -49,6 +49,8 @@ type Writer struct {
 	class     atomic.Uint32
 	// replacedBytes is the charge of the damaged payload that the file replaces, or 0.
 	replacedBytes int64
+	// usesQuorumRoom means that the payload was staged during LendQuorumRoom.
+	usesQuorumRoom bool
 
 	// ctx ends with the upload; its cause is the first error.
 	ctx    context.Context
@@ -124,11 +126,6 @@ func (w *Writer) SetClass(class scheduler.Class) { w.class.Store(uint32(class)) 
 
 // GetClass returns the current class.
 func (w *Writer) GetClass() scheduler.Class { return scheduler.Class(w.class.Load()) }
-
-func (w *Writer) mayUseReserve() bool {
-	class := w.GetClass()
-	return class == scheduler.ClassQuorum || class == scheduler.ClassCatchUp
-}
 
 // WriteChunk queues the next chunk, which must be sealed, and takes its own
 // reference to it. It never waits: the chunk's pool bounds the queue (I8).

@@ -1,0 +1,124 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
+)
+
+// takeFreeBytes acts as another program that takes all free space.
+func takeFreeBytes(nodes ...*testNode) {
+	for _, n := range nodes {
+		n.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+	}
+}
+
+// createGroupWithRecord returns a group whose replicas all hold one record.
+func (c *testCluster) createGroupWithRecord(sizeBytes int) testGroup {
+	g := c.createGroup()
+	g.appendRecords(generateData(1, sizeBytes))
+	g.requireRecordsOnAll(0, generateData(1, sizeBytes))
+	return g
+}
+
+func (g testGroup) getStoredNextOffset(n *testNode) uint64 {
+	return g.getSummary(n).LastNextOffset
+}
+
+// FUL-2, FUL-4.
+func TestTruncationCommitsWithAFullFollowerThatMissedAnAppend(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range map[string]func(*testCluster){
+		"follower stops": func(c *testCluster) { c.nodes[1].stop() },
+		"leader stops":   func(c *testCluster) { c.nodes[0].stop() },
+		"link is cut":    func(c *testCluster) { c.network.Partition("node0", "node1") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				g, follower := c.createGroupWithRecord(1000), c.nodes[2]
+				takeFreeBytes(follower)
+				time.Sleep(5 * time.Second)
+				g.appendRecords([]byte("record"))
+				time.Sleep(10 * time.Second)
+				require.EqualValues(t, 1, g.getStoredNextOffset(follower), "the follower used its reserve although no quorum needed it")
+				injectFault(c)
+				require.NoError(t, g.tryTruncation(1))
+				require.EqualValues(t, 1, g.getFirstOffset())
+			}, withTinyReserve)
+		})
+	}
+}
+
+func TestFullFollowerStoresMissedRecordsInItsFreeReserve(t *testing.T) {
+	t.Parallel()
+	sideloaded := [][]byte{generateData(2, api.SideloadThresholdBytes), []byte("inline"), generateData(3, api.SideloadThresholdBytes)}
+	for name, test := range map[string]struct {
+		level   disk.SpaceLevel
+		records [][]byte
+	}{
+		"side files while writes are refused": {disk.SpaceWritesRefused, sideloaded},
+		"side files while exhausted":          {disk.SpaceExhausted, sideloaded},
+		"several pieces":                      {disk.SpaceExhausted, repeatRecord(6, 100_000)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				g, follower := c.createGroupWithRecord(1000), c.nodes[2]
+				for follower.files.GetSpaceLevel() < test.level {
+					follower.files.GetAccount().AddSideBytes(64 << 10) // These bytes stand for other groups.
+				}
+				time.Sleep(time.Second)
+				g.appendRecords(test.records...)
+				time.Sleep(10 * time.Second)
+				require.EqualValues(t, 1, g.getStoredNextOffset(follower))
+				c.nodes[1].stop()
+				require.NoError(t, g.tryTruncation(1))
+				g.requireRecords(follower, 1, test.records...)
+			}, withSmallMemTables)
+		})
+	}
+}
+
+// Each of these backlogs would fit, and their sum exceeds all ballasts.
+func TestGroupsShareTheRoomForMissedEntries(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		current, follower := c.createGroupWithRecord(100_000), c.nodes[2]
+		var groups []testGroup
+		for range 60 {
+			groups = append(groups, c.createGroup())
+		}
+		takeFreeBytes(follower)
+		time.Sleep(5 * time.Second)
+		for _, g := range groups {
+			g.appendRecords(generateData(1, 10_000))
+		}
+		c.nodes[1].stop()
+		time.Sleep(20 * time.Second)
+		require.Zero(t, follower.writer.GetStallDuration(), "a commit waits for space")
+		require.NoError(t, current.tryTruncation(1))
+	}, withTinyReserve)
+}
+
+// FUL-4.
+func TestTruncationCommitsWithAFullFollowerThatMissedMoreThanItsReserve(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		large, small, follower := c.createGroupWithRecord(1000), c.createGroupWithRecord(1000), c.nodes[2]
+		takeFreeBytes(follower)
+		time.Sleep(5 * time.Second)
+		large.appendRecords(repeatRecord(60, 10_000)...)
+		small.appendRecords(generateData(1, 10_000))
+		c.nodes[1].stop()
+		violation := large.tryTruncation(61)
+		require.NoError(t, small.tryTruncation(1))
+		follower.setFaults(faultfs.Faults{})
+		require.NoError(t, large.tryTruncation(61))
+		knownbug.ExpectFailure(t, "A full follower that has missed more than its reserve holds cannot complete a majority", violation)
+	}, withTinyReserve)
+}
