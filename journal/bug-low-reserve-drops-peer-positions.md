@@ -9,7 +9,12 @@ It could then no longer expose a rollback of that peer to a count in between, so
 
 **Fix.** They are saved at every space level again. Test: `node.TestStoreWithALowReserveSavesItsPeersPositions`.
 
-**Cost (open).** These commits, up to five a second while peers write, spend the reserve of a node that stays at zero free bytes (FUL-4).
-`node.TestSavesOfPeerPositionsLeaveTheReserve` shows it, and is expected to fail. It replaces the 1,000 slow fences of
-`TestFullFollowerTruncatesAfterManyFences`, with which that test failed in 3 of 42 runs after this fix.
-A file that is overwritten in place would keep both promises, except on Btrfs. It needs a new stored format, and was not tried.
+## Its cost: the saves spent the reserve
+
+**How it showed.** These commits, up to five a second while peers write, spent the reserve of a node that stayed at zero free bytes (FUL-4).
+
+**Fix.** From format 4 on, an exhausted store overwrites `db/peer-positions` instead, as often and with a sync each time. So does the save of a peer's new boot ID.
+The file has the layout of `log-tail`, and is created while there is room. A start takes the later position of each peer, and its first commit saves them.
+It fails while a read error can hide the last record. Above 681 peers, and before format 4, the store still commits.
+
+**Tests.** `node.TestSavesOfPeerPositionsLeaveTheReserve`, `TestRestartsOfAPeerLeaveTheReserve`, `TestStartFailsWhileThePeerPositionsAreUnreadable`.

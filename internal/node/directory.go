@@ -72,8 +72,11 @@ func (n *Node) newPositionSaver() func() error {
 	var saved logstore.SyncPosition
 	stepCount := 0
 	return func() error {
+		if err := n.store.OpenPeerPositionFile(n.ctx); err != nil {
+			return err
+		}
 		if n.store.HasUnsavedPeerPositions() {
-			if err := n.writer.Commit(n.ctx, &logstore.Write{}); err != nil {
+			if err := n.writer.SavePeerPositions(n.ctx); err != nil {
 				return err
 			}
 		}

@@ -84,7 +84,7 @@ func (h peerHandler) RecordPeerPosition(storeID uint64, position transport.SyncP
 
 func (h peerHandler) SyncPeerPosition(storeID uint64, position transport.SyncPosition) error {
 	h.RecordPeerPosition(storeID, position)
-	return h.writer.Commit(h.ctx, &logstore.Write{})
+	return h.writer.SavePeerPositions(h.ctx)
 }
 
 func (h peerHandler) ServeBulk(from uint64, conn net.Conn) { h.transfer.ServeBulk(from, conn) }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func withTinyReserve(n *testNode) { n.options.MaxDiskBytes = 4 << 20 }
@@ -202,18 +203,16 @@ func TestSavesOfPeerPositionsLeaveTheReserve(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, follower := c.createGroup(), c.nodes[2]
-		follower.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
-		defer follower.setFaults(faultfs.Faults{})
-		var violation error
-		for count := 0; count < 10_000 && violation == nil; count++ {
+		g.spendReserve(follower)
+		time.Sleep(2 * sweepTime)
+		expectedBytes := follower.measureMainStoreFiles("*")
+		for range 500 {
 			require.NoError(t, g.repeatFence(1))
 			time.Sleep(200 * time.Millisecond)
-			follower.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
-			if duration := follower.writer.GetStallDuration(); duration > 5*time.Second {
-				violation = fmt.Errorf("after %d fences, a commit has waited %s for space", count, duration)
-			}
+			takeFreeBytes(follower)
 		}
-		knownbug.ExpectFailure(t, "A node that stays at zero free bytes spends its reserve while its peers write", violation)
+		require.LessOrEqual(t, follower.measureMainStoreFiles("*"), expectedBytes)
+		require.Zero(t, follower.writer.GetStallDuration(), "a commit waits for space")
 	}, withTinyReserve)
 }
 
@@ -230,13 +229,91 @@ func TestTruncationCommitsAfterManySmallTruncations(t *testing.T) {
 		for _, n := range c.nodes {
 			defer n.setFaults(faultfs.Faults{})
 		}
-		var err error
-		for offset := uint64(1); offset < smallRecordCount && err == nil; offset++ {
-			for _, n := range c.nodes {
-				n.setFaults(faultfs.Faults{FreeBytes: new(int64(0))})
+		for offset := uint64(1); offset < smallRecordCount; offset++ {
+			takeFreeBytes(c.nodes...)
+			if err := g.tryTruncation(offset); err != nil {
+				requireCode(t, api.Code_CODE_DISK_FULL, err)
+				require.ErrorContains(t, err, "a truncation of at least 32 KiB")
 			}
-			err = g.tryTruncation(offset)
 		}
-		knownbug.ExpectFailure(t, "At zero free bytes, hundreds of tiny truncations spend the reserve", g.tryTruncation(smallRecordCount+1))
+		require.NoError(t, g.tryTruncation(smallRecordCount+1))
 	}, withTinyReserve)
+}
+
+// FUL-4. A follower learns of a truncation from its entry, from a heartbeat, or from a snapshot.
+func TestFullFollowerDefersSmallTruncations(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, other, follower := c.createGroup(), c.createGroup(), c.nodes[2]
+		g.appendRecords(repeatRecord(20, 1)...)
+		g.waitUntilCaughtUp(follower)
+		other.spendReserve(follower)
+		time.Sleep(2 * sweepTime)
+		expected := follower.store.GetSyncPosition()
+		for offset := range uint64(30) {
+			g.truncateBefore(offset + 1)
+			g.appendRecords([]byte("record"))
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, expected, follower.store.GetSyncPosition(), "the follower has committed")
+		// This state is too large for a snapshot's message, so the follower must fetch it.
+		for index := range api.MaxCursors {
+			g.setCursor(fmt.Sprintf("%0100d", index), 30)
+		}
+		c.network.Partition("node0", "node1")
+		require.NoError(t, g.executeAtLeader(&api.CommandRequest{Command: &api.CommandRequest_Seal{Seal: &api.Seal{}}}))
+	}, withTinyReserve)
+}
+
+func TestTruncationOfAllRecordsUsesTheLastReserveIfItFreesABlock(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		tiny, small := c.createGroupWithRecord(8), c.createGroupWithRecord(disk.BlockBytes)
+		c.createGroup().spendReserve(c.nodes...)
+		requireCode(t, api.Code_CODE_DISK_FULL, tiny.tryTruncation(1))
+		require.NoError(t, small.tryTruncation(1))
+	}, withTinyReserve)
+}
+
+// spendReserve fills the disks of nodes, and sends fences until a majority of them has a low reserve.
+func (g testGroup) spendReserve(nodes ...*testNode) {
+	for lowCount := 0; lowCount <= len(nodes)/2; {
+		takeFreeBytes(nodes...)
+		_ = g.repeatFence(1) // The last one may be refused.
+		lowCount = len(slices.DeleteFunc(slices.Clone(nodes), func(n *testNode) bool { return n.files.GetSpaceLevel() < disk.SpaceReserveLow }))
+	}
+	time.Sleep(time.Second)
+}
+
+// Each start of a peer makes the follower save its new boot ID.
+func TestRestartsOfAPeerLeaveTheReserve(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		follower := c.nodes[2]
+		c.createGroup().spendReserve(follower)
+		time.Sleep(20 * time.Second)
+		expectedBytes := follower.measureSegmentBytes()
+		c.nodes[1].restart()
+		time.Sleep(time.Second)
+		require.Equal(t, expectedBytes, follower.measureSegmentBytes())
+		peerID, bootID := c.nodes[1].StoreID(), c.nodes[1].store.GetSyncPosition().BootID
+		follower.crashNode()
+		c.stopNodes()
+		follower.start()
+		require.Equal(t, bootID, follower.store.GetLastSeenPeerPosition(peerID).BootID)
+	}, withTinyReserve)
+}
+
+// I7: the error may be temporary, and the file may hold the only evidence of a rollback.
+func TestStartFailsWhileThePeerPositionsAreUnreadable(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		n, storeID := c.nodes[2], c.nodes[2].StoreID()
+		time.Sleep(time.Second)
+		n.stop()
+		n.setDiskFault(faultfs.OperationRead, logstore.PeerPositionFileName, "EIO")
+		require.ErrorContains(t, n.tryOpen(), logstore.PeerPositionFileName)
+		n.start()
+		require.Equal(t, storeID, n.StoreID())
+	})
 }

@@ -2160,9 +2160,11 @@ type Snapshot struct {
 	Streamed bool `protobuf:"varint,5,opt,name=streamed,proto3" json:"streamed,omitempty"`
 	// The sender's configuration, if that is later than group. Raft never sees it:
 	// its voters must confirm a copied store (I7). It needs cluster version 2.
-	LatestGroup   *Descriptor `protobuf:"bytes,6,opt,name=latest_group,json=latestGroup,proto3" json:"latest_group,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LatestGroup *Descriptor `protobuf:"bytes,6,opt,name=latest_group,json=latestGroup,proto3" json:"latest_group,omitempty"`
+	// The sender's first uncommitted entry, or 0. It tells a full receiver that a quorum needs it. It needs cluster version 4.
+	UncommittedIndex uint64 `protobuf:"varint,7,opt,name=uncommitted_index,json=uncommittedIndex,proto3" json:"uncommitted_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -2235,6 +2237,13 @@ func (x *Snapshot) GetLatestGroup() *Descriptor {
 		return x.LatestGroup
 	}
 	return nil
+}
+
+func (x *Snapshot) GetUncommittedIndex() uint64 {
+	if x != nil {
+		return x.UncommittedIndex
+	}
+	return 0
 }
 
 // SnapshotRequest asks a replica for its current state, and for that state's keys after after_sequence.
@@ -3063,14 +3072,15 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"importFile\x124\n" +
 	"\n" +
 	"stream_run\x18\v \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRun\x12C\n" +
-	"\x0fimport_location\x18\f \x01(\v2\x1a.sidelog.v1.ImportLocationR\x0eimportLocation\"\xb0\x02\n" +
+	"\x0fimport_location\x18\f \x01(\v2\x1a.sidelog.v1.ImportLocationR\x0eimportLocation\"\xdd\x02\n" +
 	"\bSnapshot\x12.\n" +
 	"\x04base\x18\x01 \x01(\v2\x1a.sidelog.internal.PositionR\x04base\x122\n" +
 	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x122\n" +
 	"\x05state\x18\x03 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\x12/\n" +
 	"\x04keys\x18\x04 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\x12\x1a\n" +
 	"\bstreamed\x18\x05 \x01(\bR\bstreamed\x12?\n" +
-	"\flatest_group\x18\x06 \x01(\v2\x1c.sidelog.internal.DescriptorR\vlatestGroup\"r\n" +
+	"\flatest_group\x18\x06 \x01(\v2\x1c.sidelog.internal.DescriptorR\vlatestGroup\x12+\n" +
+	"\x11uncommitted_index\x18\a \x01(\x04R\x10uncommittedIndex\"r\n" +
 	"\x0fSnapshotRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
 	"\n" +

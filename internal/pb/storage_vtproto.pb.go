@@ -785,6 +785,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.State = m.State.CloneVT()
 	r.Streamed = m.Streamed
 	r.LatestGroup = m.LatestGroup.CloneVT()
+	r.UncommittedIndex = m.UncommittedIndex
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*KeyRecord, len(rhs))
 		for k, v := range rhs {
@@ -2197,6 +2198,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 		return false
 	}
 	if !this.LatestGroup.EqualVT(that.LatestGroup) {
+		return false
+	}
+	if this.UncommittedIndex != that.UncommittedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4531,6 +4535,11 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UncommittedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncommittedIndex))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LatestGroup != nil {
 		size, err := m.LatestGroup.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6032,6 +6041,9 @@ func (m *Snapshot) SizeVT() (n int) {
 	if m.LatestGroup != nil {
 		l = m.LatestGroup.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UncommittedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncommittedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11032,6 +11044,25 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedIndex", wireType)
+			}
+			m.UncommittedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncommittedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17172,6 +17203,25 @@ func (m *Snapshot) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedIndex", wireType)
+			}
+			m.UncommittedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncommittedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -17,14 +17,19 @@ const quorumWaitTicks = 10
 // uncommittedEntry is an entry that the leader of term had not committed at sinceTick.
 type uncommittedEntry struct{ index, term, sinceTick uint64 }
 
-// observeAppend replaces the entry once it has committed. index is 0 if m shows no other.
-func (e *uncommittedEntry) observeAppend(m *Envelope, tick uint64) {
-	if e.term == m.Term && e.index > m.Commit {
-		return
+// observeIndex records the leader's first uncommitted entry. index is 0 if there is none.
+func (e *uncommittedEntry) observeIndex(index, term, tick uint64) {
+	if e.index != index || e.term != term {
+		*e = uncommittedEntry{index, term, tick}
 	}
-	*e = uncommittedEntry{term: m.Term, sinceTick: tick}
+}
+
+// observeAppend keeps the entry if m shows neither an uncommitted one nor its commit.
+func (e *uncommittedEntry) observeAppend(m *Envelope, tick uint64) {
 	if m.Index+uint64(len(m.Entries)) > m.Commit {
-		e.index = m.Commit + 1
+		e.observeIndex(m.Commit+1, m.Term, tick)
+	} else if e.term != m.Term || e.index <= m.Commit {
+		e.observeIndex(0, m.Term, tick)
 	}
 }
 

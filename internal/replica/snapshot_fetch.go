@@ -62,6 +62,7 @@ type heldSnapshot struct {
 	envelope           Envelope
 	base               *pb.Position
 	group, latestGroup *pb.Descriptor
+	uncommittedIndex   uint64
 }
 
 // stagedLog holds the keys of a replica that does not exist yet.
@@ -92,6 +93,7 @@ func (s *Set) admitSnapshot(fromStore uint64, envelope *Envelope, snapshot *pb.S
 		return false
 	}
 	held := heldSnapshot{fromStore: fromStore, envelope: *envelope, base: snapshot.Base, group: snapshot.Group, latestGroup: snapshot.LatestGroup}
+	held.uncommittedIndex = snapshot.UncommittedIndex
 	held.envelope.Snapshot, held.envelope.Context = nil, nil // They would keep their whole frame in memory.
 	switch fetch := s.snapshotFetches[envelope.GroupID]; {
 	case fetch == nil || held.compareEpoch(&fetch.held) > 0:
@@ -233,7 +235,9 @@ func (s *Set) finishSnapshotFetch(fetch *SnapshotFetch, state *pb.GroupState) {
 		return
 	}
 	s.endSnapshotFetch(held.envelope.GroupID)
-	held.envelope.Snapshot = encodeSnapshot(&pb.Snapshot{Base: held.base, Group: held.group, LatestGroup: held.latestGroup, State: state, Streamed: true})
+	held.envelope.Snapshot = encodeSnapshot(&pb.Snapshot{
+		Base: held.base, Group: held.group, LatestGroup: held.latestGroup, State: state, Streamed: true, UncommittedIndex: held.uncommittedIndex,
+	})
 	s.Receive(held.fromStore, &held.envelope)
 }
 

@@ -22,10 +22,13 @@ type history struct {
 	earlierBoots map[uint64]uint64
 	syncCount    atomic.Uint64
 	uncertainEnd uncertainEnd
+	file         peerPositionFile
 
 	mutex                 sync.Mutex
 	lastSeenPeerPositions map[uint64]SyncPosition
 	dirtyPeerIDs          map[uint64]struct{}
+	// changeCount counts the changes of lastSeenPeerPositions.
+	changeCount uint64
 }
 
 func (s *Store) loadHistory() error {
@@ -37,7 +40,7 @@ func (s *Store) loadHistory() error {
 	})
 	return errors.Join(err, scanUint64s(s.reader, prefixPeerPosition, 2, func(storeID uint64, values []uint64) {
 		h.lastSeenPeerPositions[storeID] = SyncPosition{BootID: values[0], SyncCount: values[1]}
-	}))
+	}), s.loadPeerPositionFile())
 }
 
 // scanUint64s visits the keys of one prefix whose values are valueCount integers.
@@ -88,7 +91,7 @@ func (s *Store) GetLastSeenPeerPosition(storeID uint64) SyncPosition {
 	return s.history.lastSeenPeerPositions[storeID]
 }
 
-// RecordPeerPosition notes a peer's position. The next commit makes it durable.
+// RecordPeerPosition notes a peer's position. The next commit or Writer.SavePeerPositions makes it durable.
 func (s *Store) RecordPeerPosition(storeID uint64, position SyncPosition) {
 	h := &s.history
 	h.mutex.Lock()
@@ -96,6 +99,7 @@ func (s *Store) RecordPeerPosition(storeID uint64, position SyncPosition) {
 	if position.SyncCount > h.lastSeenPeerPositions[storeID].SyncCount {
 		h.lastSeenPeerPositions[storeID] = position
 		h.dirtyPeerIDs[storeID] = struct{}{}
+		h.changeCount++
 	}
 }
 

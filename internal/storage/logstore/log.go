@@ -205,12 +205,13 @@ func (l *Log) dropSuffix(first uint64) error {
 	return nil
 }
 
+// entryOverheadBytes is about what a stored entry has besides its records.
+const entryOverheadBytes = 64
+
 // dropEntries is the one removal path: overwrite, truncation, snapshot and
 // replica removal all drop a prefix or a suffix through it. It drops the
 // entries in (previous, through] and the references actually held, whatever their terms.
 func (l *Log) dropEntries(previous, through Position) {
-	// entryOverheadBytes is about what a stored entry has besides its records.
-	const entryOverheadBytes = 64
 	first, last := previous.Index+1, through.Index
 	if first > last {
 		return

@@ -183,7 +183,7 @@ func (s *Store) Close() (err error) {
 	if s.segments != nil {
 		err = s.segments.Close()
 	}
-	return errors.Join(err, s.db.Close())
+	return errors.Join(err, s.history.file.file.Close(), s.db.Close())
 }
 
 // GetDiskUsageBytes returns the space that the database occupies, without a compaction's second copy:

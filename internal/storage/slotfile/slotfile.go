@@ -104,6 +104,11 @@ func (f *File) readCopy(file io.ReaderAt, offset int64) (record, error) {
 	return record{binary.LittleEndian.Uint64(data) == xxh3.HashSeed(data[8:], f.seed), binary.LittleEndian.Uint64(data[8:]), data[headerBytes:]}, nil
 }
 
+// GetLastRecord returns the record with the highest sequence that Read found, or zero values.
+func (f *File) GetLastRecord() (sequence uint64, payload []byte) {
+	return f.records[f.lastSlot].sequence, f.records[f.lastSlot].payload
+}
+
 // FindPayload returns the payload that Read found for sequence, or nil.
 func (f *File) FindPayload(sequence uint64) []byte {
 	for _, r := range f.records {
