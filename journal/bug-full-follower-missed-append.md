@@ -9,7 +9,7 @@ If it was the leader, linearizable reads fail too (FUL-2). Release 9e0eb49 has t
 
 **Fix.** `replica/missed_entries.go`. A voter concludes that it is needed if the other live stores are no quorum, or if an entry of the leader stays uncommitted for 1 s, as after a cut link.
 It then stores a message's entries if all of them fit the quorum room: the free space above half a unit, and half of the spare bytes of `ballast.start`.
-The groups share that room until the level is below `exhausted`. A message that ends before the commit index must fit twice, so a backlog that is too long leaves room for short ones.
+The groups share that room. A message that ends before the commit index must leave as much room as it takes, so a backlog that is too long does not block short ones.
 Side files had the same fault, from 2.5 free units on. Their fetches now use the free part of that room.
 
 **Cost.** Such a follower can go from `imports-refused` to `exhausted`, which refuses the appends of other groups that need it.

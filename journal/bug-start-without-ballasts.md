@@ -5,11 +5,12 @@
 **How it shows.** 7 to 18 kills on an XFS that another program refills spend all ballasts. The next start exits after 5 s (FUL-6). The store is intact, and starts once space is freed.
 
 **Cause.** Each start needs new blocks for a WAL and a segment, because its boot ID must be durable before a peer sees it (I7). The other program takes what the start frees.
-The tester also saw that a start did not reclaim a borrowed `ballast.rewrite` that no row locates yet.
 
-**No fix was tried.** A start would have to overwrite existing files only, which Btrfs does not allow without space.
+**Fixed part.** After a kill during a rewrite, `ballast.rewrite` is a segment that no row locates. The segment log freed it only after Pebble's first write, which needed that space.
+A start on a full disk with less than 2 MiB of ballasts now opens the store read-only first, and frees such segments. That doubles its replay. Test: `node.TestStartReclaimsABorrowedBallast`.
+
+**What stays open.** XFS creates a file only with about 200 KiB free, and Btrfs needs new blocks for it. The node must release them first, and no system call keeps them from another program.
+Each start can therefore lose a part of any finite reserve. Only a start that creates no file would not. It would have to reuse Pebble's WAL, the segment, `store.json` and the marker,
+whose new inode is what exposes a restored directory (I7). That was not tried.
 
 **Test.** `node.TestStartAfterAllBallastsAreSpent`, expected to fail.
-
-`logstore.TestPowerLossWhileRewritesReuseTheBallast` starts its images at zero free bytes again, which d537974 had removed. It hung there because its harness
-did not call `OpenMainStore` as a node does. It gives each image a `ballast.rewrite`, so it does not cover the borrowed file.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io/fs"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +16,7 @@ import (
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/logmerge"
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
@@ -134,7 +134,7 @@ func (s *copyService) describeCopy(ctx context.Context, groupID uint64) (*pb.Log
 // readUncheckedChunk reads a side file by name, because that of a lost store has no reference. It returns fewer bytes for a damaged file.
 func (s *copyService) readUncheckedChunk(name sidestore.FileName, chunkIndex int64) ([]byte, error) {
 	file, err := s.fs.Open(getSidePath(s.directory, name))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, fs.ErrNotExist) || disk.IsUnreadable(err) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err

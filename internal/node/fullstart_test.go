@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -369,6 +370,30 @@ func TestStartAfterAllBallastsAreSpent(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		c.createGroup()
 		knownbug.ExpectFailure(t, "A node cannot start on a full disk once its ballast files are spent", c.nodes[2].restartWithoutAnySpace())
+	}, withSmallMemTables)
+}
+
+// A crash during a rewrite leaves ballast.rewrite as a segment that no row locates. On XFS, Pebble needs its blocks to create a WAL.
+func TestStartReclaimsABorrowedBallast(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		const borrowedName = "db/" + disk.SegmentPrefix + "00000099.data"
+		g, n := c.createGroupWithRecord(100_000), c.nodes[2]
+		storeID := n.StoreID()
+		time.Sleep(2 * time.Second) // The node creates its ballasts.
+		n.crashNode()
+		require.NoError(t, n.baseFS.Rename(n.options.Directory+"/ballast.rewrite", n.options.Directory+"/"+borrowedName))
+		var earlyWALCount atomic.Int32
+		n.faults = faultfs.New(n.baseFS, 1)
+		n.faults.SetObserver(func(event faultfs.Event) {
+			if _, err := n.baseFS.Stat(n.options.Directory + "/" + borrowedName); err == nil && event.Operation == faultfs.OperationCreate && path.Ext(event.Path) == ".log" {
+				earlyWALCount.Add(1)
+			}
+		})
+		takeFreeBytes(n)
+		n.openInTime(func() { n.setFaults(faultfs.Faults{}) })
+		require.Zero(t, earlyWALCount.Load(), "a WAL was created before the ballast was reclaimed")
+		require.Equal(t, storeID, n.StoreID())
+		g.requireRecords(n, 0, generateData(1, 100_000))
 	}, withSmallMemTables)
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
@@ -57,6 +59,20 @@ func TestRestartAndTruncateWithoutFreeInodes(t *testing.T) {
 			}, withFewInodes)
 		})
 	}
+}
+
+// I15: the segments that fences fill would take the whole inode ballast.
+func TestTruncationCommitsAfterManyFencesWithoutFreeInodes(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroupWithRecord(100_000)
+		time.Sleep(2 * time.Second) // The nodes create their ballasts.
+		for _, n := range c.nodes {
+			n.takeAllInodes()
+		}
+		fenceErr := g.repeatFence(20_000)
+		require.NoError(t, g.tryTruncation(1))
+		requireCode(t, api.Code_CODE_DISK_FULL, fenceErr)
+	}, withFewInodes)
 }
 
 func TestLeaderWithoutFreeInodesHandsItsGroupOver(t *testing.T) {
@@ -107,13 +123,42 @@ func TestRepeatedStartsOnAVolumeThatAnotherProgramKeepsFull(t *testing.T) {
 						return uint64(len(status.GetCursors())) > index
 					})
 				}
-			}, func(n *testNode) {
-				if n.options.Address == "node0" {
-					n.baseFS, n.options.Directory, n.hasNoFaultLayer = vfs.Default, filepath.Join(volume, "data"), true
-				}
-			})
+			}, withFirstNodeOnVolume(volume))
 		})
 	}
+}
+
+func withFirstNodeOnVolume(volume string) nodeOption {
+	return func(n *testNode) {
+		if n.options.Address == "node0" {
+			n.baseFS, n.options.Directory, n.hasNoFaultLayer = vfs.Default, filepath.Join(volume, "data"), true
+		}
+	}
+}
+
+func TestSavesOfPeerPositionsNeedNoSpaceOnBtrfs(t *testing.T) {
+	volume := devtest.MountVolume(t, "btrfs")
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.nodes[0]
+		time.Sleep(2 * time.Second) // The node creates its files.
+		n.runScript(`rm -rf $DIR/ballast*; sync -f $DIR`)
+		n.takeAllBlocks()
+		time.Sleep(2 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for syncCount := range uint64(10) {
+			n.takeAllBlocks()
+			n.store.RecordPeerPosition(1, logstore.SyncPosition{BootID: 1, SyncCount: syncCount + 1})
+			result := make(chan error, 1)
+			go func() { result <- n.writer.SavePeerPositions(ctx) }()
+			select {
+			case err := <-result:
+				require.NoError(t, err)
+			case <-ctx.Done():
+				require.FailNow(t, "the save waits for space")
+			}
+		}
+	}, withFirstNodeOnVolume(volume))
 }
 
 func TestNodeWorksWhileItsStampVolumeIsFull(t *testing.T) {

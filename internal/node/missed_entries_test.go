@@ -69,16 +69,13 @@ func TestFullFollowerStoresMissedRecordsInItsFreeReserve(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(t *testing.T, c *testCluster) {
 				g, follower := c.createGroupWithRecord(1000), c.nodes[2]
-				for follower.files.GetSpaceLevel() < test.level {
-					follower.files.GetAccount().AddSideBytes(64 << 10) // These bytes stand for other groups.
-				}
-				time.Sleep(time.Second)
+				follower.useCapUpToLevel(test.level)
 				g.appendRecords(test.records...)
 				time.Sleep(10 * time.Second)
 				require.EqualValues(t, 1, g.getStoredNextOffset(follower))
 				c.nodes[1].stop()
-				require.NoError(t, g.tryTruncation(1))
 				g.requireRecords(follower, 1, test.records...)
+				require.NoError(t, g.tryTruncation(1))
 			}, withSmallMemTables)
 		})
 	}
@@ -101,6 +98,11 @@ func TestGroupsShareTheRoomForMissedEntries(t *testing.T) {
 		c.nodes[1].stop()
 		time.Sleep(20 * time.Second)
 		require.Zero(t, follower.writer.GetStallDuration(), "a commit waits for space")
+		var storedCount uint64
+		for _, g := range groups {
+			storedCount += g.getStoredNextOffset(follower)
+		}
+		require.EqualValues(t, 1, storedCount, "the room is a quarter of a start ballast of 64 KiB")
 		require.NoError(t, current.tryTruncation(1))
 	}, withTinyReserve)
 }
@@ -121,4 +123,41 @@ func TestTruncationCommitsWithAFullFollowerThatMissedMoreThanItsReserve(t *testi
 		require.NoError(t, large.tryTruncation(61))
 		knownbug.ExpectFailure(t, "A full follower that has missed more than its reserve holds cannot complete a majority", violation)
 	}, withTinyReserve)
+}
+
+func TestRoomForMissedEntriesReturnsWithFreeSpace(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroup(), c.nodes[2]
+		for offset := range uint64(3) {
+			follower.files.GetAccount().AddSideBytes(follower.options.MaxDiskBytes)
+			time.Sleep(5 * time.Second)
+			g.appendRecords(generateData(1, 10_000))
+			c.nodes[1].stop()
+			require.NoError(t, g.tryTruncation(offset+1))
+			c.nodes[1].start()
+			follower.files.GetAccount().AddSideBytes(-follower.options.MaxDiskBytes)
+		}
+	}, withTinyReserve)
+}
+
+func TestLongBacklogLeavesRoomForAShortOne(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroup(), c.nodes[2]
+		follower.useCapUpToLevel(disk.SpaceExhausted)
+		g.appendRecords(repeatRecord(40, 100_000)...)
+		c.nodes[1].stop()
+		time.Sleep(time.Minute)
+		require.Less(t, g.getStoredNextOffset(follower), uint64(40))
+		require.True(t, follower.files.GetAccount().HasQuorumRoom(300_000, 0), "less than one piece of three records is left")
+	}, withSmallMemTables)
+}
+
+// useCapUpToLevel accounts bytes that stand for other groups.
+func (n *testNode) useCapUpToLevel(level disk.SpaceLevel) {
+	for n.files.GetSpaceLevel() < level {
+		n.files.GetAccount().AddSideBytes(64 << 10)
+	}
+	time.Sleep(time.Second)
 }

@@ -258,8 +258,9 @@ func TestFullFollowerDefersSmallTruncations(t *testing.T) {
 		require.Equal(t, expected, follower.store.GetSyncPosition(), "the follower has committed")
 		// This state is too large for a snapshot's message, so the follower must fetch it.
 		for index := range api.MaxCursors {
-			g.setCursor(fmt.Sprintf("%0100d", index), 30)
+			g.setCursor(fmt.Sprintf("%0100d", index), 50)
 		}
+		g.truncateBefore(50)
 		c.network.Partition("node0", "node1")
 		require.NoError(t, g.executeAtLeader(&api.CommandRequest{Command: &api.CommandRequest_Seal{Seal: &api.Seal{}}}))
 	}, withTinyReserve)
@@ -315,5 +316,25 @@ func TestStartFailsWhileThePeerPositionsAreUnreadable(t *testing.T) {
 		require.ErrorContains(t, n.tryOpen(), logstore.PeerPositionFileName)
 		n.start()
 		require.Equal(t, storeID, n.StoreID())
+	})
+}
+
+// The reported level keeps leaderships away from such a store, although statfs shows free space.
+func TestPeersSeeAStoreOverItsQuotaAsRefusingImports(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, impaired := c.createGroup(), c.nodes[0]
+		requireReportedLevel := func(expected disk.SpaceLevel) {
+			time.Sleep(5 * time.Second)
+			for _, n := range c.nodes {
+				require.Equal(t, expected, disk.SpaceLevel(n.transport.GetPeer(impaired.StoreID()).Space), n.options.Address)
+			}
+		}
+		impaired.setDiskFault(faultfs.OperationWrite, "side/*", "ENOSPC")
+		require.Error(t, g.tryUpload(impaired))
+		requireReportedLevel(disk.SpaceImportsRefused)
+		require.Equal(t, disk.SpaceOK, impaired.files.GetSpaceLevel())
+		impaired.setFaults(faultfs.Faults{})
+		requireReportedLevel(disk.SpaceOK)
 	})
 }

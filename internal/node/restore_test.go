@@ -351,6 +351,26 @@ func TestRestoreFromHardLinksIsDetected(t *testing.T) {
 	}, withRealDirectory)
 }
 
+// Either directory may run first. The other one must then still open with its records.
+func TestStartLeavesAHardLinkedDirectoryIntact(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, storeID := c.createGroupWithRecord(1000), c.nodes[0].StoreID()
+		runScriptOnAll := func(script string) {
+			c.stopNodes()
+			for _, n := range c.nodes {
+				n.runScript(script)
+			}
+			c.requireCleanStop()
+			c.startNodes()
+		}
+		runScriptOnAll(`cp -al $DIR $COPY`)
+		g.appendRecords([]byte("later"))
+		runScriptOnAll(`rm -r $DIR; mv $COPY $DIR`)
+		require.Equal(t, storeID, c.nodes[0].StoreID())
+		g.requireRecordsOnAll(0, generateData(1, 1000))
+	}, withRealDirectory)
+}
+
 func TestStampDirectoryWithinTheDataDirectoryIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	for _, stampDirectory := range []string{directory, directory + "/db/stamps"} {

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -89,4 +90,11 @@ func TruncateUnshared(fs vfs.FS, path string, maxSizeBytes int64) error {
 		return err
 	}
 	return errors.Join(TruncateFile(file, maxSizeBytes), file.Close())
+}
+
+// IsUnreadable reports whether err is evidence about a file's stored bytes or metadata. Errors such as EMFILE are not.
+// With O_DIRECT, a medium error is ENODATA and a failed integrity check EILSEQ. ext4 reports a wrong checksum as EBADMSG.
+func IsUnreadable(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && slices.Contains([]syscall.Errno{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EBADMSG, corruptStructureErrno}, errno)
 }

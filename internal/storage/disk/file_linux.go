@@ -9,6 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// corruptStructureErrno is the error of ext4, XFS and Btrfs for invalid metadata.
+const corruptStructureErrno = unix.EUCLEAN
+
 // runSystemCall returns errors.ErrUnsupported for a file without a descriptor.
 func runSystemCall(name string, file vfs.File, call func(descriptor int) error) error {
 	if file.Fd() == vfs.InvalidFd {
@@ -62,5 +65,17 @@ func ReadCached(file vfs.File, buffer []byte, offset int64) error {
 			return io.ErrUnexpectedEOF
 		}
 		return err
+	})
+}
+
+// DisableCopyOnWrite makes Btrfs overwrite the blocks of a file that is still empty. Other file systems refuse or ignore it.
+func DisableCopyOnWrite(file vfs.File) {
+	const noCopyOnWriteFlag = 0x00800000 // FS_NOCOW_FL
+	_ = runSystemCall("ioctl", file, func(descriptor int) error {
+		flags, err := unix.IoctlGetUint32(descriptor, unix.FS_IOC_GETFLAGS)
+		if err != nil {
+			return err
+		}
+		return unix.IoctlSetPointerInt(descriptor, unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWriteFlag))
 	})
 }

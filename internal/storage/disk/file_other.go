@@ -4,9 +4,12 @@ package disk
 
 import (
 	"errors"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+const corruptStructureErrno = syscall.EIO
 
 // Other systems use buffered I/O, and the final sync does all write-back.
 
@@ -19,3 +22,6 @@ func WriteBack(vfs.File, int64, int64) error { return nil }
 
 // ReadCached always fails, so the caller makes an ordinary read.
 func ReadCached(vfs.File, []byte, int64) error { return errors.ErrUnsupported }
+
+// DisableCopyOnWrite does nothing.
+func DisableCopyOnWrite(vfs.File) {}

@@ -19,6 +19,8 @@ import (
 const (
 	// A start needs room for twice its WALs, since a table can exceed its WAL, and for openMarginBytes.
 	openMarginBytes = 8 << 20
+	// startRoomBytes covers the files of a start on XFS, while another program takes the room of each transaction.
+	startRoomBytes = 2 << 20
 	// persistMarginBytes stays free for the WAL while the overlay moves to the disk.
 	persistMarginBytes   = 16 << 10
 	persistRetryInterval = time.Second
@@ -45,6 +47,13 @@ func (v *Volume) OpenMainStore(directory string, open func() error) error {
 		v.goroutines.Go(v.persistOverlay)
 	}
 	return nil
+}
+
+// MayLackRoomToStart reports whether the start is one on a full disk, with less than startRoomBytes in
+// the ballasts. The WALs and the MANIFEST are then durable. Only the open function of OpenMainStore may call it.
+func (v *Volume) MayLackRoomToStart() bool {
+	a := v.space
+	return v.overlay.isActive.Load() && a.startBallast.measureBytes()+a.rewriteBallast.measureBytes() < startRoomBytes && v.GetSpaceLevel() >= SpaceExhausted
 }
 
 func (v *Volume) prepareFullStart(directory string) error {

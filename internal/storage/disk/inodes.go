@@ -25,6 +25,8 @@ const (
 // inodeUsage is a file system's inode counts.
 type inodeUsage struct{ freeCount, totalCount int64 }
 
+func (u inodeUsage) getBallastCount() int64 { return min(u.totalCount/8, maxInodeBallastCount) }
+
 // measureInodes returns unlimitedInodes for a file system that reports no limit.
 func measureInodes(fs vfs.FS, directory string) inodeUsage {
 	var status syscall.Statfs_t
@@ -36,6 +38,11 @@ func measureInodes(fs vfs.FS, directory string) inodeUsage {
 
 func (a *Account) getInodeLimitLocked() spaceLimit {
 	return newSpaceLimit((a.inodes.freeCount-a.pendingInodeCount)*bytesPerInode, a.inodes.totalCount*bytesPerInode, a.mainStoreBytes)
+}
+
+// isInodeReserveLowLocked reports whether a quarter of the inode ballast is spent. Each new segment takes one of its files.
+func (a *Account) isInodeReserveLowLocked() bool {
+	return a.getInodeLimitLocked().getLevel() == SpaceExhausted && max(a.inodes.freeCount, 0)+a.ballastInodeCount < a.inodes.getBallastCount()*3/4
 }
 
 // ReserveInode reserves the inode of a side file, or fails with ErrNoSpace.
@@ -66,7 +73,12 @@ func (a *Account) pollInodes() {
 	consumedBefore := a.consumedInodeCount
 	a.mu.Unlock()
 	usage := measureInodes(a.fs, a.directory)
+	var names []string
+	if usage.totalCount != unlimitedInodes {
+		names, _ = a.fs.List(a.fs.PathJoin(a.directory, inodeBallastDirectoryName)) // A missing directory holds none.
+	}
 	a.updateAccount(func() {
+		a.ballastInodeCount = int64(len(names))
 		a.inodes = inodeUsage{usage.freeCount - (a.consumedInodeCount - consumedBefore), usage.totalCount}
 	})
 }
@@ -86,7 +98,7 @@ func (a *Account) fillInodeBallast() {
 		err = os.Mkdir(path, 0o750) // MkdirAll would create the data directory again after its removal.
 	}
 	// The names are consecutive, because releaseInode removes the last.
-	for index := int64(len(names)); err == nil && index < min(usage.totalCount/8, maxInodeBallastCount, int64(len(names))+spareCount-1); index++ {
+	for index := int64(len(names)); err == nil && index < min(usage.getBallastCount(), int64(len(names))+spareCount-1); index++ {
 		var file vfs.File
 		if file, err = a.fs.Create(a.fs.PathJoin(path, strconv.FormatInt(index, 10)), vfs.WriteCategoryUnspecified); err == nil {
 			err = file.Close()

@@ -24,17 +24,34 @@ func (l spaceLimit) getHeadroomBytes(purpose Purpose) int64 {
 	}
 }
 
+// quorumRoom is guarded by Account.mu.
+type quorumRoom struct {
+	// measuredBytes includes freeBytes, the part that is in no ballast.
+	measuredBytes, freeBytes int64
+	// remainingBytes also omits the charges that no measurement shows: recent ones, and those above the cap.
+	remainingBytes int64
+}
+
+// updateQuorumRoomLocked keeps the charges until the room grows, or level is below SpaceExhausted.
+func (a *Account) updateQuorumRoomLocked(level SpaceLevel) {
+	quota, disk := a.getLimitsLocked()
+	freeBytes := max(0, min(quota.getHeadroomBytes(PurposeQuorum), disk.getHeadroomBytes(PurposeQuorum), a.getInodeLimitLocked().getHeadroomBytes(PurposeQuorum)))
+	measuredBytes := freeBytes + max(0, a.startBallastBytes-a.startBallast.keptBytes.Load())/2
+	remainingBytes := measuredBytes
+	if former := a.quorumRoom; level >= SpaceExhausted {
+		remainingBytes = min(measuredBytes, former.remainingBytes+max(0, measuredBytes-former.measuredBytes))
+	}
+	a.quorumRoom = quorumRoom{measuredBytes, freeBytes, remainingBytes}
+}
+
 // HasQuorumRoom reports whether entryBytes in the main store and payloadBytes in side files fit. Side files use no ballast.
 func (a *Account) HasQuorumRoom(entryBytes, payloadBytes int64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	quota, disk := a.getLimitsLocked()
-	freeBytes := max(0, min(quota.getHeadroomBytes(PurposeQuorum), disk.getHeadroomBytes(PurposeQuorum), a.getInodeLimitLocked().getHeadroomBytes(PurposeQuorum)))
-	spareBytes := max(0, a.startBallastBytes-a.startBallast.keptBytes.Load())
-	return payloadBytes <= freeBytes && a.quorumBytes+entryBytes+payloadBytes <= freeBytes+spareBytes/2
+	return payloadBytes <= a.quorumRoom.freeBytes && entryBytes+payloadBytes <= a.quorumRoom.remainingBytes
 }
 
-// ChargeQuorumRoom counts entryBytes against the quorum room until the level is below SpaceExhausted.
+// ChargeQuorumRoom subtracts entryBytes from the quorum room.
 func (a *Account) ChargeQuorumRoom(entryBytes int64) {
-	a.updateAccount(func() { a.quorumBytes += entryBytes })
+	a.updateAccount(func() { a.quorumRoom.remainingBytes -= entryBytes })
 }

@@ -141,14 +141,15 @@ type Account struct {
 	// These count inodes as the fields above count bytes.
 	inodes                                inodeUsage
 	pendingInodeCount, consumedInodeCount int64
+	// ballastInodeCount is the number of files in the inode ballast at the last poll.
+	ballastInodeCount int64
 	// ballastBytes is the size of ballast and rewriteBallast at the last poll.
 	ballastBytes int64
 	// commitBallastBytes is the size of ballast and startBallast at the last poll or ENOSPC.
 	commitBallastBytes int64
 	// startBallastBytes is the size of startBallast at the last poll.
 	startBallastBytes int64
-	// quorumBytes is the total of ChargeQuorumRoom since the level was below SpaceExhausted.
-	quorumBytes int64
+	quorumRoom        quorumRoom
 	// The size and time of the last refused reservation.
 	refusedBytes int64
 	refusalTime  time.Time
@@ -227,12 +228,10 @@ func (a *Account) updateAccount(change func()) {
 	staysLow := SpaceLevel(a.level.Load()) == SpaceReserveLow && disk.getLevel() == SpaceExhausted
 	// After a restart with a lower cap, the file exceeds its computed size.
 	startBytes := max(a.computeStartBallastBytes(computeBallastBytes(quota, disk)), 2*a.startBallast.keptBytes.Load())
-	if staysLow || max(a.diskFreeBytes, 0)+a.commitBallastBytes < startBytes*3/4 {
+	if staysLow || a.isInodeReserveLowLocked() || max(a.diskFreeBytes, 0)+a.commitBallastBytes < startBytes*3/4 {
 		level = SpaceReserveLow
 	}
-	if level < SpaceExhausted {
-		a.quorumBytes = 0
-	}
+	a.updateQuorumRoomLocked(level)
 	a.level.Store(uint32(level))
 }
 

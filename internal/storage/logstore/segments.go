@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 
@@ -69,6 +71,20 @@ func (s *Store) openSegments(directory string) (err error) {
 		s.mayHavePebbleEntries = true
 		return errStopScan
 	})
+}
+
+// freeUnusedSegments makes room before Pebble's first write, which precedes the segment log's own removals.
+// A crash during a rewrite leaves the rewrite ballast as such a segment (I15).
+func freeUnusedSegments(config Config) {
+	logger := config.Logger
+	config.ReadOnly, config.OnFatal, config.Logger = true, nil, slog.New(slog.DiscardHandler)
+	s, err := Open(config)
+	if err == nil {
+		err = errors.Join(s.segments.FreeUnusedSegments(), s.Close())
+	}
+	if err != nil {
+		logger.Warn("cannot free unused segments before the start", "error", err)
+	}
 }
 
 func (s *Store) canUseFormat4() bool {

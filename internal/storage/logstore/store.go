@@ -103,6 +103,9 @@ type Store struct {
 
 // Open opens or creates the main store. It changes no side file.
 func Open(config Config) (*Store, error) {
+	if config.Files != nil && !config.ReadOnly && config.Files.MayLackRoomToStart() {
+		freeUnusedSegments(config)
+	}
 	s := &Store{config: config}
 	s.pebbleContext, s.stopPebble = context.WithCancelCause(context.Background())
 	path := config.FS.PathJoin(config.Directory, DirectoryName)

@@ -191,6 +191,14 @@ func Open(config Config) (*Log, error) {
 	return l, nil
 }
 
+// FreeUnusedSegments removes the segments that no row and no replay needs. The DB of a read-only log must be durable.
+func (l *Log) FreeUnusedSegments() error {
+	return l.runExclusively(context.Background(), func() error {
+		l.markObsolete()
+		return l.freeSegments(0)
+	})
+}
+
 // Close must precede that of the DB. No commit may be running, and no view open.
 func (l *Log) Close() (err error) {
 	l.stopMaintenance()

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 func (s *Store) isDamagedLocked(state *payloadState) bool {
@@ -42,7 +42,7 @@ func (s *Store) ListDamaged() []Reference {
 // recordReadError marks the payload damaged if err is evidence about the file
 // of that generation. Errors such as EMFILE are not.
 func (s *Store) recordReadError(state *payloadState, generation uint64, err error) error {
-	if isMissing(err) || errors.Is(err, syscall.EIO) {
+	if isMissing(err) || disk.IsUnreadable(err) {
 		err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if !errors.Is(err, ErrDamaged) {

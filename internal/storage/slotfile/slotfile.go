@@ -141,9 +141,15 @@ func (f *File) CheckComplete(sequence uint64, mustExist bool) error {
 func (f *File) OpenForWrite(sequence uint64, payload []byte) (err error) {
 	last := f.records[f.lastSlot]
 	if !last.isValid {
-		return f.createFile(sequence, payload)
+		first := record{true, sequence, payload}
+		return f.createFile(f.path, [slotCount]record{first, first})
 	}
-	if f.file, err = f.fs.OpenReadWrite(f.path, disk.SlotCategory); err != nil {
+	if disk.HasOtherLinks(f.fs, f.path) {
+		err = f.replaceWithCopy()
+	} else {
+		f.file, err = f.fs.OpenReadWrite(f.path, disk.SlotCategory)
+	}
+	if err != nil {
 		return err
 	}
 	// The previous process may have died before its syncs.
@@ -153,18 +159,30 @@ func (f *File) OpenForWrite(sequence uint64, payload []byte) (err error) {
 	return f.WriteRecord(sequence, payload)
 }
 
-func (f *File) createFile(sequence uint64, payload []byte) (err error) {
-	if f.file, err = f.fs.Create(f.path, disk.SlotCategory); err != nil {
+// replaceWithCopy keeps later records out of another directory that links the file, and lacks their data.
+func (f *File) replaceWithCopy() error {
+	if err := f.createFile(f.path+".tmp", f.records); err != nil {
 		return err
 	}
+	return f.fs.Rename(f.path+".tmp", f.path)
+}
+
+func (f *File) createFile(path string, records [slotCount]record) (err error) {
+	if f.file, err = f.fs.Create(path, disk.SlotCategory); err != nil {
+		return err
+	}
+	disk.DisableCopyOnWrite(f.file)
 	// Larger writes would create large folios too.
 	for offset := int64(0); offset < slotCount*copyCount*copyBytes; offset += disk.BlockBytes {
 		if _, err := f.file.WriteAt(make([]byte, disk.BlockBytes), offset); err != nil {
 			return err
 		}
 	}
-	for slot := range slotCount {
-		if err := f.writeSlot(slot, sequence, payload); err != nil {
+	for slot, r := range records {
+		if !r.isValid {
+			continue
+		}
+		if err := f.writeSlot(slot, r.sequence, r.payload); err != nil {
 			return err
 		}
 	}
