@@ -115,7 +115,9 @@ func (a *appender) encodeBatch(records []*api.NewRecord, options *api.AppendOpti
 	if options != nil {
 		batch.SnapshotCoversBefore = options.SnapshotCoversBefore
 	}
-	return batch, a.encodeKey(batch, records, options)
+	err := a.encodeKey(batch, records, options)
+	batch.StoresAttempt = isKeyed(batch) && batch.ProducerId != 0 && a.cluster.GetClusterVersion() >= pb.ClusterVersion4
+	return batch, err
 }
 
 func validateOptions(options *api.AppendOptions, recordCount int) error {

@@ -44,6 +44,9 @@ func TestCloneTruncatesNothingUntilItsRetentionIsSetAgain(t *testing.T) {
 				clone.requireStableFirstOffset(0)
 				_, status := clone.findLeader()
 				require.Equal(t, []any{true, maxAge.MaxAgeMs}, []any{status.RetentionSuspended, status.Retention.MaxAgeMs})
+				page, err := clone.getLeader().ListKeys(t.Context(), &api.ListKeysRequest{GroupId: clone.id})
+				require.NoError(t, err)
+				require.False(t, page.Status.RetentionSuspended, "release 9e0eb49 cannot read a backup with that field")
 
 				clone.setRetention(retention)
 				clone.requireStableFirstOffset(1)

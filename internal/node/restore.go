@@ -29,6 +29,10 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 	page, sizeBytes := &api.ListKeysResponse{}, 0
 	if request.AfterSequence < view.KeyCount {
 		addKey := func(record *pb.KeyRecord) bool {
+			if record.AttemptHash != 0 {
+				record = record.CloneVT()
+				record.AttemptHash = 0
+			}
 			encoded, _ := record.MarshalVT() // It has no field that can fail.
 			page.Keys = append(page.Keys, &api.SavedKey{Sequence: record.Result.GetSequence(), Record: encoded})
 			sizeBytes += len(encoded)
@@ -71,7 +75,7 @@ func (n *Node) makeBackupStatus(view *replica.View) (*api.GroupStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	status.SettingVersion = nil
+	status.SettingVersion, status.RetentionSuspended = nil, false
 	if storeID := view.Descriptor.FindUnreplacedVoter(); storeID != 0 {
 		address := n.GetAddress(storeID)
 		status.Replicas = append(status.Replicas, address)

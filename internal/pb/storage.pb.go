@@ -486,8 +486,10 @@ type Batch struct {
 	StreamRun *api.StreamRun `protobuf:"bytes,19,opt,name=stream_run,json=streamRun,proto3" json:"stream_run,omitempty"`
 	// The fields below need cluster version 4. frames lacks the first trimmed_count records, which are truncated.
 	// record_count and inline_bytes still include them. A store sets both fields in its own copy of an entry.
-	TrimmedCount  uint32 `protobuf:"varint,20,opt,name=trimmed_count,json=trimmedCount,proto3" json:"trimmed_count,omitempty"`
-	TrimmedBytes  uint64 `protobuf:"varint,21,opt,name=trimmed_bytes,json=trimmedBytes,proto3" json:"trimmed_bytes,omitempty"`
+	TrimmedCount uint32 `protobuf:"varint,20,opt,name=trimmed_count,json=trimmedCount,proto3" json:"trimmed_count,omitempty"`
+	TrimmedBytes uint64 `protobuf:"varint,21,opt,name=trimmed_bytes,json=trimmedBytes,proto3" json:"trimmed_bytes,omitempty"`
+	// The key records get an attempt_hash.
+	StoresAttempt bool `protobuf:"varint,22,opt,name=stores_attempt,json=storesAttempt,proto3" json:"stores_attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +627,13 @@ func (x *Batch) GetTrimmedBytes() uint64 {
 		return x.TrimmedBytes
 	}
 	return 0
+}
+
+func (x *Batch) GetStoresAttempt() bool {
+	if x != nil {
+		return x.StoresAttempt
+	}
+	return false
 }
 
 // Truncation names the part of a log to drop.
@@ -2050,8 +2059,10 @@ type KeyRecord struct {
 	StreamRun  *api.StreamRun  `protobuf:"bytes,11,opt,name=stream_run,json=streamRun,proto3" json:"stream_run,omitempty"`
 	// Set in the records of the last location of an imported file, from cluster version 4 on.
 	ImportLocation *api.ImportLocation `protobuf:"bytes,12,opt,name=import_location,json=importLocation,proto3" json:"import_location,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Identifies the producer and sequence of the append, or is 0. It needs cluster version 4, and is not in backups.
+	AttemptHash   uint64 `protobuf:"fixed64,13,opt,name=attempt_hash,json=attemptHash,proto3" json:"attempt_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyRecord) Reset() {
@@ -2145,6 +2156,13 @@ func (x *KeyRecord) GetImportLocation() *api.ImportLocation {
 		return x.ImportLocation
 	}
 	return nil
+}
+
+func (x *KeyRecord) GetAttemptHash() uint64 {
+	if x != nil {
+		return x.AttemptHash
+	}
+	return 0
 }
 
 // Snapshot is the data of a Raft snapshot.
@@ -2907,7 +2925,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12'\n" +
 	"\x0fchunk_checksums\x18\x03 \x03(\x06R\x0echunkChecksums\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xc3\x04\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xea\x04\n" +
 	"\x05Batch\x12!\n" +
 	"\frecord_count\x18\x01 \x01(\rR\vrecordCount\x12\x16\n" +
 	"\x06frames\x18\x02 \x01(\fR\x06frames\x12!\n" +
@@ -2926,7 +2944,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"stream_run\x18\x13 \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRun\x12#\n" +
 	"\rtrimmed_count\x18\x14 \x01(\rR\ftrimmedCount\x12#\n" +
-	"\rtrimmed_bytes\x18\x15 \x01(\x04R\ftrimmedBytesB\x19\n" +
+	"\rtrimmed_bytes\x18\x15 \x01(\x04R\ftrimmedBytes\x12%\n" +
+	"\x0estores_attempt\x18\x16 \x01(\bR\rstoresAttemptB\x19\n" +
 	"\x17_snapshot_covers_before\"\xb1\x01\n" +
 	"\n" +
 	"Truncation\x12#\n" +
@@ -3058,7 +3077,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\flatest_group\x18\x04 \x01(\v2\x1c.sidelog.internal.DescriptorR\vlatestGroup\x124\n" +
 	"\aapplied\x18\x05 \x01(\v2\x1a.sidelog.internal.PositionR\aapplied\x12\x1d\n" +
 	"\n" +
-	"is_retired\x18\x06 \x01(\bR\tisRetired\"\x89\x03\n" +
+	"is_retired\x18\x06 \x01(\bR\tisRetired\"\xac\x03\n" +
 	"\tKeyRecord\x12\x19\n" +
 	"\bkey_hash\x18\x01 \x01(\fR\akeyHash\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x126\n" +
@@ -3072,7 +3091,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"importFile\x124\n" +
 	"\n" +
 	"stream_run\x18\v \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRun\x12C\n" +
-	"\x0fimport_location\x18\f \x01(\v2\x1a.sidelog.v1.ImportLocationR\x0eimportLocation\"\xdd\x02\n" +
+	"\x0fimport_location\x18\f \x01(\v2\x1a.sidelog.v1.ImportLocationR\x0eimportLocation\x12!\n" +
+	"\fattempt_hash\x18\r \x01(\x06R\vattemptHash\"\xdd\x02\n" +
 	"\bSnapshot\x12.\n" +
 	"\x04base\x18\x01 \x01(\v2\x1a.sidelog.internal.PositionR\x04base\x122\n" +
 	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x122\n" +

@@ -141,6 +141,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.MetadataHash = m.MetadataHash
 	r.TrimmedCount = m.TrimmedCount
 	r.TrimmedBytes = m.TrimmedBytes
+	r.StoresAttempt = m.StoresAttempt
 	if rhs := m.Frames; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -733,6 +734,7 @@ func (m *KeyRecord) CloneVT() *KeyRecord {
 	r.TimeUnixMs = m.TimeUnixMs
 	r.MetadataHash = m.MetadataHash
 	r.Pinned = m.Pinned
+	r.AttemptHash = m.AttemptHash
 	if rhs := m.KeyHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1184,6 +1186,9 @@ func (this *Batch) EqualVT(that *Batch) bool {
 		return false
 	}
 	if this.TrimmedBytes != that.TrimmedBytes {
+		return false
+	}
+	if this.StoresAttempt != that.StoresAttempt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2152,6 +2157,9 @@ func (this *KeyRecord) EqualVT(that *KeyRecord) bool {
 	} else if !proto.Equal(this.ImportLocation, that.ImportLocation) {
 		return false
 	}
+	if this.AttemptHash != that.AttemptHash {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2821,6 +2829,18 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StoresAttempt {
+		i--
+		if m.StoresAttempt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.TrimmedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrimmedBytes))
@@ -4391,6 +4411,12 @@ func (m *KeyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AttemptHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AttemptHash))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.ImportLocation != nil {
 		if vtmsg, ok := interface{}(m.ImportLocation).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -5320,6 +5346,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.TrimmedBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrimmedBytes))
 	}
+	if m.StoresAttempt {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6006,6 +6035,9 @@ func (m *KeyRecord) SizeVT() (n int) {
 			l = proto.Size(m.ImportLocation)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AttemptHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7345,6 +7377,26 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoresAttempt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoresAttempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10795,6 +10847,16 @@ func (m *KeyRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptHash", wireType)
+			}
+			m.AttemptHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttemptHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13502,6 +13564,26 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoresAttempt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StoresAttempt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16954,6 +17036,16 @@ func (m *KeyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttemptHash", wireType)
+			}
+			m.AttemptHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttemptHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

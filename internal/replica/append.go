@@ -28,7 +28,7 @@ type Append struct {
 	// Result locates the batch. It is unset after a CheckOnly that found no duplicate.
 	Result    pb.AppendResult
 	Duplicate bool
-	// IsOwnAttempt is set if the duplicate was found by its producer and sequence.
+	// IsOwnAttempt is set if the duplicate has the same producer and sequence.
 	IsOwnAttempt bool
 	// KeyDigest is set if the duplicate was found by its key.
 	KeyDigest []byte

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/milvale/sidelog/api"
@@ -66,16 +67,25 @@ func deriveNumericKey(kind keyKind, jobID string, number uint64) []byte {
 	return deriveKey(kind, jobID, binary.BigEndian.AppendUint64(nil, number))
 }
 
+// hashAttempt is never 0.
+func hashAttempt(batch *pb.Batch) uint64 {
+	return xxh3.HashSeed(binary.BigEndian.AppendUint64(nil, batch.Sequence), batch.ProducerId) | 1
+}
+
 // applyKey advances state by the key of a batch that starts at offset, and returns the records to store.
 func applyKey(state *pb.GroupState, batch *pb.Batch, offset, index, term uint64) (records []*pb.KeyRecord) {
 	// The clones do not keep the entry's memory alive.
 	digest, file, run := slices.Clone(batch.Digest), batch.ImportFile.CloneVT(), batch.StreamRun.CloneVT()
+	var attemptHash uint64
+	if batch.StoresAttempt {
+		attemptHash = hashAttempt(batch)
+	}
 	addRecord := func(hash []byte, isPinned bool) {
 		state.KeyCount++
 		records = append(records, &pb.KeyRecord{
 			KeyHash: hash, Digest: digest, MetadataHash: batch.MetadataHash, TimeUnixMs: state.TimeUnixMs,
 			Result: &pb.AppendResult{Sequence: state.KeyCount, Offset: offset, Index: index, Term: term},
-			Pinned: isPinned, ImportFile: file, StreamRun: run,
+			Pinned: isPinned, ImportFile: file, StreamRun: run, AttemptHash: attemptHash,
 		})
 	}
 	addRecord(slices.Clone(batch.KeyHash), file != nil || run != nil)
@@ -207,7 +217,7 @@ func (a *Append) resolveKeyDuplicate(s *sequencer) (*pb.AppendResult, *api.Error
 		return nil, api.Refusedf(api.Code_CODE_KEY_CONFLICT, "idempotency key %.140q was used with different metadata, job ID or snapshot mark, at offset %d",
 			a.Options.GetIdempotencyKey(), key.Result.GetOffset())
 	}
-	a.KeyDigest = key.Digest
+	a.KeyDigest, a.IsOwnAttempt = key.Digest, key.AttemptHash == hashAttempt(a.Batch)
 	return key.Result, nil
 }
 

@@ -31,6 +31,7 @@ func (a *Append) continueStream(s *sequencer) (*pb.AppendResult, *api.Error) {
 	case last.LostEnd:
 		return nil, api.Refusedf(api.Code_CODE_KEY_CONFLICT, "stream %.140q cannot continue: a recovery or restore dropped its last records", a.Options.IdempotencyKey)
 	case last.EndPosition == run.EndPosition && bytes.Equal(last.Digest, part.Digest) && last.StartPosition <= part.Position:
+		a.IsOwnAttempt = key.AttemptHash == hashAttempt(a.Batch)
 		return &pb.AppendResult{Offset: last.Offset + part.Position - last.StartPosition, Index: key.Result.GetIndex(), Term: key.Result.GetTerm()}, nil
 	case last.EndPosition != part.Position || !bytes.Equal(last.Digest, part.PreviousDigest):
 		return nil, api.Refusedf(api.Code_CODE_KEY_CONFLICT, "stream %.140q has %d records with digest %x; the batch follows %d records with digest %x",
