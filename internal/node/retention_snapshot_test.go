@@ -81,3 +81,15 @@ func TestSnapshotThatCannotBecomeLatestIsRefused(t *testing.T) {
 		g.requireStableSnapshot(2, &api.Snapshot{Offset: 8, CoversBefore: 4})
 	})
 }
+
+func TestPolicyTruncatesNothingByACursorDeletedAfterItsPlan(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, policy := c.createGroup(), &api.Retention{TruncateConsumed: true}
+		g.setRetention(policy)
+		g.appendRecords(repeatRecord(4, 100)...)
+		planned := policy.ComputeTruncation(0, 0, []*api.Cursor{{Name: "deleted", Offset: 4}}, nil)
+		_, err := g.getLeader().executeCommand(t.Context(), &api.CommandRequest{GroupId: g.id, Command: &api.CommandRequest_Truncate{Truncate: planned}}, policy)
+		requireCode(t, api.Code_CODE_CONFLICT, err)
+		g.requireStableFirstOffset(0)
+	})
+}

@@ -161,6 +161,9 @@ func (c *Command) planTruncation(s *sequencer, truncate *api.Truncate) (*pb.Comm
 	if err := c.checkLatestSnapshot(s, truncate); err != nil {
 		return nil, err
 	}
+	if c.Policy != nil && !truncate.Force && c.Policy.ComputeTruncation(0, 0, s.tail.Cursors, s.tail.Snapshot).BeforeOffset < before {
+		return nil, s.newRangeError(api.Code_CODE_CONFLICT, "no longer has a cursor or snapshot that has consumed the records below %d", before)
+	}
 	truncation := c.Truncation
 	if s.set.Host.GetClusterVersion() < pb.ClusterVersion2 {
 		truncation = &pb.Truncation{BeforeOffset: before, ThroughIndex: truncation.ThroughIndex}
