@@ -88,6 +88,8 @@ type confirmation struct {
 	groupID, replicaID uint64
 	// descriptor is the latest known configuration, or nil.
 	descriptor *pb.Descriptor
+	// sender is that of the last discarded message, or nil. It may belong to a later configuration.
+	sender *pb.Member
 	// reports is keyed by store ID.
 	reports map[uint64]logReport
 	// leaderEnd is the last entry in the first report of the latest leader.
@@ -231,10 +233,10 @@ func (c *confirmation) setBound(term uint64, end logEnd) {
 	}
 }
 
-// sendQueries asks the required members, and the sender of a discarded message unless it is nil, if a round is due.
-// The sender may belong to a later configuration.
+// sendQueries asks the required members and c.sender, if a round is due. sender replaces the latter unless it is nil.
 func (s *Set) sendQueries(c *confirmation, sender *pb.Member) {
-	if s.tickCount < c.nextQueryTick {
+	sender = cmp.Or(sender, c.sender)
+	if c.sender = sender; s.tickCount < c.nextQueryTick {
 		return
 	}
 	members := c.listRequiredMembers()

@@ -252,3 +252,20 @@ func TestCopyWithTheLongestLogIsElected(t *testing.T) {
 		s.commitAppend(s.waitForLeader(2*failoverTimeout, s.node1))
 	})
 }
+
+// Only the sender of a discarded message can tell the copy of the present configuration.
+func TestCopyRejoinsAnIdleGroupWhoseOtherVotersWereAllReplaced(t *testing.T) {
+	runScenario(t, 5, 3, func(t *testing.T, s *scenario) {
+		restored := s.node1
+		oldCopy := s.copyDisk(restored)
+		s.replaceFounders()
+		s.waitUntilCaughtUp(stepTimeout, s.nodes[4])
+		restored.cutPower()
+		s.waitForLeader(2*failoverTimeout, s.nodes[3:]...)
+		s.startFromCopy(restored, oldCopy)
+		s.network.shouldDrop = func(_, to *node, _ *replica.Envelope) bool { return to == restored }
+		s.runFor(failoverTimeout)
+		s.network.shouldDrop = nil
+		s.waitUntilCaughtUp(4*failoverTimeout, restored)
+	})
+}
