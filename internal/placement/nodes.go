@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/catalogversion"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/control"
 )
@@ -74,11 +75,31 @@ func (l *leader) setNodeState(ctx context.Context, request *api.SetNodeStateRequ
 		}
 		isInEffect := control.HasReachedState(l.service.catalog.Stores[storeID], request.State)
 		return l.changeSetting(ctx, settingKey{storeID: storeID}, isInEffect, func() (err error) {
+			if request.State == api.NodeState_NODE_STATE_LOST && !isInEffect {
+				if status, err = l.findStoreLostSince(catalogversion.GetVersion(ctx), request.Address); status != nil || err != nil {
+					return err
+				}
+			}
 			status, err = c.SetNodeState(request.Address, request.State)
 			return err
 		})
 	})
 	return status, err
+}
+
+// findStoreLostSince returns a store at address that was marked as lost after version, or nil. A request
+// that began at version meant that store, and not the other one that has its address. It needs the lock.
+func (l *leader) findStoreLostSince(version uint64, address string) (lost *api.NodeStatus, _ error) {
+	for storeID, record := range l.service.catalog.Stores {
+		switch key := (settingKey{storeID: storeID}); {
+		case record.Address != address:
+		case l.pendingRounds[key] > l.committedRound:
+			return nil, errChangePending
+		case record.State == api.NodeState_NODE_STATE_LOST && version != 0 && l.service.changes.versions[key] > version:
+			lost = &api.NodeStatus{StoreId: storeID, Address: address, Zone: record.Zone, State: record.State}
+		}
+	}
+	return lost, nil
 }
 
 // SetDefaultRetention sets the retention of the groups that have none of their
