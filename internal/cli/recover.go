@@ -71,7 +71,7 @@ func newRecoverGroupCommand(options *globalOptions) *cobra.Command {
 // recoverGroups recovers the named groups, or without names all that need it.
 // One group's failure does not stop the others.
 func recoverGroups(ctx context.Context, s *session, template *api.RecoverGroupRequest, names []string) error {
-	routes, err := s.client.ListGroups(ctx, "")
+	routes, err := listNamedRoutes(ctx, s, names)
 	if err != nil {
 		return fmt.Errorf("list the groups (if the meta group is lost, run 'sidelog recover meta' first): %w", err)
 	}
@@ -102,7 +102,7 @@ func recoverGroups(ctx context.Context, s *session, template *api.RecoverGroupRe
 			mutex.Lock()
 			defer mutex.Unlock()
 			if replacementID != 0 {
-				results = append(results, &api.RecoverGroupResponse{GroupId: replacementID})
+				results = append(results, &api.RecoverGroupResponse{Group: name, GroupId: replacementID})
 				return s.print(map[string]any{"group": name, "former_group_id": request.GroupId, "group_id": replacementID},
 					"group %s (ID %d) now has ID %d; the response was lost, so see the meta leader's log for the kept offsets", name, request.GroupId, replacementID)
 			}
@@ -128,6 +128,22 @@ func recoverGroups(ctx context.Context, s *session, template *api.RecoverGroupRe
 	_, err = fmt.Fprintln(s.command.ErrOrStderr(), "the retention of a recovered group truncates nothing until 'sidelog group set' sets it again: "+
 		"first check it and the cursors, whose latest changes may be lost")
 	return cmp.Or(waitUntilWritable(ctx, s, results), err)
+}
+
+// listNamedRoutes lists at least the groups of names, or all groups without names. An admin of a prefix may not list all.
+func listNamedRoutes(ctx context.Context, s *session, names []string) ([]*api.Route, error) {
+	routes, err := s.client.ListGroups(ctx, "")
+	if len(names) == 0 || api.GetCode(err) != api.Code_CODE_PERMISSION_DENIED {
+		return routes, err
+	}
+	for _, name := range names {
+		matches, err := s.client.ListGroups(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		routes = append(routes, matches...)
+	}
+	return routes, nil
 }
 
 // findReplacement returns the group's new ID if request failed with err only because an attempt whose response was lost succeeded, or else 0.
@@ -180,13 +196,14 @@ func describeRecovery(result *api.RecoverGroupResponse) string {
 
 // waitUntilWritable waits until each recovered group has three voters, or has lost the copies that it had.
 func waitUntilWritable(ctx context.Context, s *session, results []*api.RecoverGroupResponse) error {
+	var names []string
 	isRecovered := map[uint64]bool{}
 	for _, result := range results {
-		isRecovered[result.GroupId] = true
+		isRecovered[result.GroupId], names = true, append(names, result.Group)
 	}
 	var lossError error
 	err := pollUntil(ctx, func() (bool, error) {
-		routes, err := s.client.ListGroups(ctx, "")
+		routes, err := listNamedRoutes(ctx, s, names)
 		pending := slices.DeleteFunc(routes, func(route *api.Route) bool { return !isRecovered[route.GetGroupId()] || len(route.GetReplicas()) >= 3 })
 		if len(pending) == 0 {
 			return true, err
