@@ -10,7 +10,7 @@ Its rerun succeeded, and the rerun of the import appended the last file again.
 **Fix.** Before it finishes a recovered group, `restore` compares a checksum of the group's keys with the backup's. If they differ it fails, and the group stays unfinished:
 it must be deleted and restored again. A recovered group that has all keys resumes.
 
-**Cost.** One more request per restored group. A recovered, unfinished group that has only pruned expired keys is refused too.
+**Cost.** One more request per restored group.
 
 **Not tried.** Resetting `KeyCount` in the recovery would let the rerun succeed, but the kept key steps would then disagree with the sequences in a later recovery.
 

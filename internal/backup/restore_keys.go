@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
 )
 
 // visitGroupKeys passes the pages of the group's key records to visit.
@@ -32,30 +34,61 @@ func (r *groupRestorer) checkRecoveredKeys(ctx context.Context) error {
 	if page, err := r.group.ListKeys(ctx, math.MaxUint64); err != nil || (page.OriginalGroupId == 0 && len(page.KeptLogs) == 0) {
 		return err
 	}
-	var expected, actual keyChecksum
-	if err := r.reader.visitKeys(expected.addKeys); err != nil {
-		return err
-	}
-	if err := r.visitGroupKeys(ctx, actual.addKeys); err != nil || actual == expected {
+	if isEqual, err := compareKeys(r.reader.visitKeys, func(visit func([]*api.SavedKey) error) error { return r.visitGroupKeys(ctx, visit) }); err != nil || isEqual {
 		return err
 	}
 	return errors.New("the group was recovered during its restore, and lacks some of the backup's keys; delete it and restore again")
 }
 
-// keyChecksum sums the hashes of key records. It covers the fields that identify a record, and those that a recovery clips.
-type keyChecksum uint64
+// keySource passes the pages of a key table to visit.
+type keySource func(visit func([]*api.SavedKey) error) error
 
-func (c *keyChecksum) addKeys(keys []*api.SavedKey) error {
-	for _, key := range keys {
-		record, err := decodeSavedKey(key)
-		if err != nil {
-			return err
+func (s keySource) visitRecords(visit func(*pb.KeyRecord)) error {
+	return s(func(keys []*api.SavedKey) error {
+		for _, key := range keys {
+			record, err := decodeSavedKey(key)
+			if err != nil {
+				return err
+			}
+			visit(record)
+		}
+		return nil
+	})
+}
+
+// compareKeys reports whether restored has the keys of saved, apart from those that it may have pruned, by this machine's clock.
+func compareKeys(saved, restored keySource) (isEqual bool, _ error) {
+	// A restore numbers the keys from 1. The last replica.MaxKeyCount unpinned ones are never evicted.
+	var unpinnedSequences []uint64
+	var sequence, evictableSequence, checksum uint64
+	err := saved.visitRecords(func(record *pb.KeyRecord) {
+		if sequence++; !record.Pinned {
+			if unpinnedSequences = append(unpinnedSequences, sequence); len(unpinnedSequences) > replica.MaxKeyCount {
+				evictableSequence, unpinnedSequences = unpinnedSequences[0], unpinnedSequences[1:]
+			}
+		}
+	})
+	now := time.Now()
+	// The hash covers the fields that identify a record, and those that a recovery clips.
+	hashRecord := func(record *pb.KeyRecord, sequence uint64) uint64 {
+		age, isPinned := now.Sub(time.UnixMilli(record.TimeUnixMs)), record.Pinned || record.MetadataHash == 0
+		if age > replica.PinnedKeyLifetime || (!isPinned && (age > replica.KeyLifetime || sequence <= evictableSequence)) {
+			return 0
 		}
 		record = &pb.KeyRecord{KeyHash: record.KeyHash, StreamRun: record.StreamRun, Result: &pb.AppendResult{Offset: record.Result.GetOffset()}}
 		encoded, _ := record.MarshalVT() // It has no field that can fail.
-		*c += keyChecksum(xxh3.Hash(encoded))
+		return xxh3.Hash(encoded)
 	}
-	return nil
+	if sequence = 0; err == nil {
+		err = saved.visitRecords(func(record *pb.KeyRecord) {
+			sequence++
+			checksum += hashRecord(record, sequence)
+		})
+	}
+	if err == nil {
+		err = restored.visitRecords(func(record *pb.KeyRecord) { checksum -= hashRecord(record, record.Result.GetSequence()) })
+	}
+	return checksum == 0, err
 }
 
 func decodeSavedKey(key *api.SavedKey) (*pb.KeyRecord, error) {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
@@ -75,4 +77,36 @@ func TestRestoreOfARecoveredGroupFinishesOnlyWithAllKeys(t *testing.T) {
 	_, err = f.tryRestore(RestoreOptions{NewName: "cut"})
 	require.ErrorContains(t, err, "delete it and restore again")
 	require.True(t, isBeingRestored(f.getStatus(f.openGroup("cut"))))
+}
+
+func TestKeyComparisonIgnoresOnlyPrunableKeys(t *testing.T) {
+	t.Parallel()
+	// The restored group lacks the first key.
+	for name, test := range map[string]struct {
+		age               time.Duration
+		keyCount          uint64
+		isPinned, isEqual bool
+	}{
+		"recent":           {keyCount: 2},
+		"expired":          {keyCount: 2, age: replica.KeyLifetime + time.Hour, isEqual: true},
+		"unexpired import": {keyCount: 2, age: replica.KeyLifetime + time.Hour, isPinned: true},
+		"expired import":   {keyCount: 2, age: replica.PinnedKeyLifetime + time.Hour, isPinned: true, isEqual: true},
+		"at the limit":     {keyCount: replica.MaxKeyCount},
+		"evicted":          {keyCount: replica.MaxKeyCount + 1, isEqual: true},
+	} {
+		var keys []*api.SavedKey
+		record := &pb.KeyRecord{MetadataHash: 1, Pinned: test.isPinned, TimeUnixMs: time.Now().Add(-test.age).UnixMilli()}
+		for offset := range test.keyCount {
+			record.Result = &pb.AppendResult{Sequence: offset + 1, Offset: offset}
+			encoded, err := record.MarshalVT()
+			require.NoError(t, err)
+			keys = append(keys, &api.SavedKey{Record: encoded})
+		}
+		newSource := func(keys []*api.SavedKey) keySource {
+			return func(visit func([]*api.SavedKey) error) error { return visit(keys) }
+		}
+		isEqual, err := compareKeys(newSource(keys), newSource(keys[1:]))
+		require.NoError(t, err)
+		require.Equal(t, test.isEqual, isEqual, name)
+	}
 }
