@@ -1,6 +1,8 @@
 package node
 
 import (
+	"encoding/json"
+	"fmt"
 	"maps"
 	"time"
 
@@ -22,6 +24,20 @@ func (n *Node) loadAddressCopy() {
 		maps.Copy(addresses, n.ListAddresses())
 		n.addresses.Store(&addresses)
 	}
+}
+
+// addSalvagedAddresses takes the addressesValueName of a lost store, or nil, and adds the addresses of unknown stores.
+// Before cluster version 4 there is no other copy.
+func (s *settings) addSalvagedAddresses(value []byte) error {
+	if value == nil {
+		return nil
+	}
+	var addresses map[uint64]string
+	if err := json.Unmarshal(value, &addresses); err != nil {
+		return fmt.Errorf("decode the addresses of a lost store: %w", err)
+	}
+	maps.DeleteFunc(addresses, func(storeID uint64, _ string) bool { return s.GetAddress(storeID) != "" })
+	return s.SetAddresses(addresses)
 }
 
 // newAddressCopier returns a step that saves the addresses once, and then after each change.

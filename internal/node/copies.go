@@ -35,6 +35,7 @@ type copyService struct {
 	cluster      *clusterRecord
 	formerStores *formerStores
 	revocations  *revocations
+	settings     *settings
 	workers      workerList
 	store        *logstore.Store
 	reader       *storeReader
@@ -47,7 +48,8 @@ type copyService struct {
 }
 
 // SalvageFormerStores returns the user groups that the lost stores hold, and descriptors without members
-// for those that they knew to be deleted. It makes this node refuse the certificates that those stores knew to be revoked.
+// for those that they knew to be deleted. It makes this node refuse the certificates that those stores knew to be revoked,
+// and adds the peers' addresses that they knew.
 func (s *copyService) SalvageFormerStores(ctx context.Context) (groups []*pb.Descriptor, err error) {
 	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
@@ -64,7 +66,7 @@ func (s *copyService) SalvageFormerStores(ctx context.Context) (groups []*pb.Des
 		if err := revoked.UnmarshalVT(salvage.GetLongestValue(revocationsValueName)); err != nil {
 			return err
 		}
-		return s.revocations.AddRevokedCertificates(revoked.Certificates)
+		return errors.Join(s.revocations.AddRevokedCertificates(revoked.Certificates), s.settings.addSalvagedAddresses(salvage.GetLongestValue(addressesValueName)))
 	})
 	return groups, err
 }

@@ -58,6 +58,6 @@ func (n *Node) createRequestParts() {
 	n.copyService = &copyService{
 		lifecycle: n.lifecycle, fs: n.config.FS, directory: n.directory, cluster: n.clusterRecord, formerStores: n.formerStores,
 		revocations: n.revocations, workers: n.workers, store: n.store, reader: n.reader, writer: n.writer, files: n.files,
-		cloneSlots: semaphore.NewWeighted(maxCloneCount),
+		settings: n.settings, cloneSlots: semaphore.NewWeighted(maxCloneCount),
 	}
 }

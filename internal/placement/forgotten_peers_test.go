@@ -1,7 +1,6 @@
 package placement_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // In these tests the peers are stopped, because a probe by one of them would tell the node its address.
@@ -107,14 +105,33 @@ func TestMetaRecoveryViaTheJoinerOfANodeWithoutKnownPeersIsRefused(t *testing.T)
 	h.startWithJoin(lost, absent)
 	h.startWithJoin(joiner, lost)
 	via := h.connect(joiner)
-	var violation error
 	h.waitUntil(func(t *assert.CollectT) {
-		preview, err := via.RecoverMeta(h.ctx, &api.RecoverMetaRequest{})
-		if err != nil {
-			require.ErrorContains(t, err, "have lost their peers' addresses")
-		} else if !slices.Contains(preview.Unreachable, h.Nodes[1].Address) {
-			violation = fmt.Errorf("the recovery is allowed without a probe of meta voter %s; unreachable: %v", h.Nodes[1].Address, preview.Unreachable)
-		}
+		status, err := via.GetNodeStatus(h.ctx, &api.GetNodeStatusRequest{})
+		require.NoError(t, err)
+		require.NotZero(t, status.ClusterId)
 	})
-	knownbug.ExpectFailure(t, "Before cluster version 4, `recover meta` on a new node can replace a running meta group", violation)
+	_, err = via.RecoverMeta(h.ctx, &api.RecoverMetaRequest{})
+	require.ErrorContains(t, err, "have lost their peers' addresses")
+}
+
+func TestMetaRecoveryProbesThePeersThatOnlyALostStoreKnows(t *testing.T) {
+	h := startHarness(t, devcluster.Config{})
+	h.createGroups(h.connect(h.Nodes[0]), 3, "g") // The addresses are durable before a replica.
+	h.waitUntilVerified(h.connect(h.Nodes[0]), 3)
+	devtest.KillNodes(t, h.Nodes...)
+	for index, node := range h.Nodes[:2] {
+		manifests, err := filepath.Glob(filepath.Join(node.Directory, logstore.DirectoryName, "MANIFEST-*"))
+		require.NoError(t, err)
+		for _, path := range append(manifests, filepath.Join(node.Directory, identity.AddressesFileName)) {
+			require.NoError(t, os.RemoveAll(path))
+		}
+		h.startWithJoin(node, h.Nodes[1-index])
+	}
+	h.waitUntil(func(t *assert.CollectT) {
+		_, err := h.connect(h.Nodes[0]).RecoverMeta(h.ctx, &api.RecoverMetaRequest{})
+		require.NoError(t, err)
+	})
+	response, err := h.connect(h.Nodes[0]).RecoverMeta(h.ctx, &api.RecoverMetaRequest{AcceptDataLoss: true})
+	require.NoError(t, err)
+	require.Equal(t, []string{h.Nodes[2].Address}, response.Unreachable)
 }

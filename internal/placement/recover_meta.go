@@ -144,10 +144,12 @@ func (s *Service) indexLostStores(ctx context.Context) ([]*pb.Descriptor, error)
 type survey struct {
 	nodes       map[uint64]*metapb.Identity
 	unreachable []string
+	// hasLostStore is set if the surveying node keeps a lost store, so it was a member before.
+	hasLostStore bool
 }
 
 func (s *Service) surveyNodes(ctx context.Context) survey {
-	result := survey{nodes: map[uint64]*metapb.Identity{}}
+	result := survey{nodes: map[uint64]*metapb.Identity{}, hasLostStore: len(s.node.FormerStoreIDs()) > 0}
 	isProbed := map[string]bool{}
 	for pending := append(s.listJoinAddresses(), s.config.Address); len(pending) > 0; {
 		addresses := slices.Compact(slices.Sorted(slices.Values(pending)))
@@ -189,8 +191,9 @@ func (v survey) checkMajorityLost() error {
 
 // checkPeersKnown fails if the nodes have forgotten where the meta group was: none has a replica of it, or knows a store
 // besides those that answer. It may then be running elsewhere, unless the operator has named the cluster in a current --join.
+// That of a new node does not count, because it needs to name only one member.
 func (v survey) checkPeersKnown() error {
-	if len(v.nodes) > 1 && len(v.unreachable) == 0 {
+	if v.hasLostStore && len(v.nodes) > 1 && len(v.unreachable) == 0 {
 		return nil
 	}
 	for _, node := range v.nodes {
@@ -199,7 +202,7 @@ func (v survey) checkPeersKnown() error {
 		}
 	}
 	return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the reachable nodes (%d) have lost their peers' addresses, so the meta group may still be running: "+
-		"send the command to an earlier member that has kept its store, or restart this one with a --join that names all running nodes, at least two, and no others", len(v.nodes))
+		"send the command to an earlier member that has kept its store, or else to one that has lost it, restarted with a --join that names all running nodes, at least two, and no others", len(v.nodes))
 }
 
 // chooseGeneration returns a generation above latest that a recovery on other stores is unlikely to choose. If both know the same stores,
