@@ -25,6 +25,7 @@ and it has only its random 64-bit ID. Any function from those to the generations
 | Rejected option | Reason |
 |---|---|
 | A step of up to a million | It gives IDs beyond 2⁵³ after nearly every recovery, and a rounded ID pins another group. |
+| A share of the generations for each registered store, kept in `store.json` | Not built. It separates first recoveries, but each catalog must then divide its own share among any number of later stores. With 100 stores per catalog, 9,006 generations do not last for two recoveries. |
 | A generation from the clock | 9,006 values give a resolution of days. |
 | A random first ID within the generation | It breaks the released rule, and each catalog takes the lower IDs of its own generation for deleted groups. |
 
