@@ -86,7 +86,10 @@ func (f *plannedFile) sendInline(ctx context.Context, turn *importTurn) (AppendR
 	}
 	f.reportSentBytes(f.result.SizeBytes)
 	settings := f.buildSettings(f.result.Digest)
-	return turn.appendInline(ctx, data[:f.result.SizeBytes], &settings)
+	brokenSessionCount := f.plan.client.brokenSessionCount.Load()
+	result, err := turn.appendInline(ctx, data[:f.result.SizeBytes], &settings)
+	turn.hasLinkFailure = f.plan.client.brokenSessionCount.Load() > brokenSessionCount
+	return result, err
 }
 
 func (f *plannedFile) sendUpload(ctx context.Context, turn *importTurn) (AppendResult, error) {
@@ -118,7 +121,9 @@ func (f *plannedFile) sendUpload(ctx context.Context, turn *importTurn) (AppendR
 		reader, err = f.openReader(ctx, true)
 		return reader, err
 	}
-	return u.run(ctx)
+	result, err := u.run(ctx)
+	turn.hasLinkFailure = u.hasLinkFailure
+	return result, err
 }
 
 // sendLimiter enforces ImportOptions.MaxBytesPerSecond. The zero value does not limit.
