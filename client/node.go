@@ -57,7 +57,9 @@ type node struct {
 	mutex       sync.Mutex
 	connections [connectionCount]*grpc.ClientConn
 	// remotes holds the remote address of each connection's latest socket.
-	remotes   [connectionCount]net.Addr
+	remotes [connectionCount]net.Addr
+	// sockets holds those sockets.
+	sockets   [connectionCount]net.Conn
 	bulkCount atomic.Uint32
 	// receivedBytes holds the count of each connection's countingConn.
 	receivedBytes [connectionCount]atomic.Int64

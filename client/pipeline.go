@@ -49,10 +49,11 @@ type pipeline struct {
 	barriers     []barrier
 
 	// target and its stream have the scheduled and in-flight attempts.
-	target      *node
-	stream      *appendStream
-	isScheduled bool
-	isUploading bool
+	target       *node
+	stream       *appendStream
+	sendProgress sendProgress
+	isScheduled  bool
+	isUploading  bool
 	// isRefreshingOffset is set while startOffsetRefresh has a request running.
 	isRefreshingOffset bool
 	// needsRewind is set while a failed batch waits for the other attempts to end.

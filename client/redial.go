@@ -19,12 +19,13 @@ func (n *node) dialSocket(ctx context.Context, index int) (net.Conn, error) {
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.remotes[index] = conn.RemoteAddr()
+	n.sockets[index], n.remotes[index] = conn, conn.RemoteAddr()
 	if index >= firstBulkConnection {
 		// This limits the queue that downloads build in the network. Nodes do the same for uploads.
 		conn = n.client.link.PaceReads(conn)
 	}
-	if index >= firstBulkConnection || index == readConnection {
+	// gRPC gives an unwrapped socket a TCP_USER_TIMEOUT of 10 s, which retransmissions on a slow link exceed.
+	if index != controlConnection {
 		conn = countingConn{conn, &n.receivedBytes[index]}
 	}
 	return conn, nil

@@ -58,6 +58,9 @@ func (p *pipeline) sweep(now time.Time, due *completions) bool {
 	if p.hasProgress {
 		p.hasProgress, p.stall = false, stall{startTime: now}
 	}
+	if p.inFlightCount > 0 && p.head != nil {
+		p.reportSendProgress(now)
+	}
 	isWaiting := p.inFlightCount > 0 || p.isScheduled
 	if isWaiting && now.Sub(p.stall.startTime) >= stallThreshold && p.router.pollStalledAttempt(p.target, &p.stall) {
 		p.abandonAttempts()

@@ -6,6 +6,8 @@
 - **Fix:** a node reads pieces of 16 KiB, each of which returns credit, and larger ones once the connection has proved fast. Its idle timeouts follow those
   pieces, and each 64 KiB of a gRPC download or 256 KiB of an HTTP one. A node that forwards an upload reports pieces with empty data messages.
   The Go client starts with messages of 16 KiB, so that `--timeout` sees progress. The same append takes 147 s.
+- **Elsewhere:** an inline append of 250 kB at 56 kbit/s then still hit `--timeout`. A waiting batch now reports the bytes that its socket delivers, and
+  its connection has no `TCP_USER_TIMEOUT`, which ended it at 40 kbit/s. It takes 40 s, and 57 s at that rate. `send_progress_internal_test.go` shows both.
 - **Cost:** one more round trip for the first large message of a connection, and again after 5 s without one.
 - **Open:** a gRPC message can time out if its link suddenly becomes very slow, because its credit is then already granted. Small pieces throughout
   would limit a call to 64 KiB per round trip, and gRPC has no other way to send a frame during a read. The retry has a new connection, and succeeds.

@@ -6,4 +6,4 @@
 - **Fix:** before the first attempt of a keyless append or upload, a handle reads the leader's status unless it has appended or done
   so in the last 10 s. The read cannot append, so `min_offset` still precedes every attempt. It costs one round trip.
 - **Limit:** the retry is still refused if the group forgets a producer that wrote within those 10 s.
-- **Test:** `TestFirstAppendIsRetriedAfterOtherProducersExpired`.
+- **Test:** `TestFirstAppendIsRetriedAfterOtherProducersExpired`, `TestFirstUploadIsRetriedAfterOtherProducersExpired`.

@@ -1,11 +1,11 @@
-// Package progress lets a timeout see the bytes of a read that arrive before their message is complete.
+// Package progress lets a timeout see the bytes that move before their message is complete.
 package progress
 
 import "context"
 
 type reporterKey struct{}
 
-// WithReporter returns a context whose reads of pages and records call report, from any goroutine, while bytes arrive.
+// WithReporter returns a context whose reads and inline appends call report, from any goroutine, while bytes move. report must not block.
 func WithReporter(ctx context.Context, report func()) context.Context {
 	return context.WithValue(ctx, reporterKey{}, report)
 }
