@@ -232,6 +232,23 @@ func checkDistinctRecords(files []*plannedFile) {
 	}
 }
 
+// refuseRecordsOfOtherIDs follows setResult. It keeps SkipAmbiguous from accepting, for a file with an ID, a record whose file
+// gets another ID in this run. Two IDs are two files, so the next run would find the file missing.
+func refuseRecordsOfOtherIDs(files []*plannedFile) {
+	getOriginOffset := func(f *plannedFile) uint64 { return f.check.SavedAs.GetOriginOffset(f.check.Result.GetOffset()) }
+	addedIDs := make(map[uint64]string)
+	for _, file := range selectFiles(files, func(f *plannedFile) bool { return f.lacksID }) {
+		addedIDs[getOriginOffset(file)] = file.ID
+	}
+	for _, file := range selectFiles(files, func(f *plannedFile) bool { return f.ID != "" && f.result.IsAmbiguous }) {
+		if id := addedIDs[getOriginOffset(file)]; id != "" {
+			file.result.Duplicate = false
+			file.result.Err = api.Refusedf(api.Code_CODE_KEY_CONFLICT, "file %.140q equals the record at offset %d, whose file gets the ID %.140q; import that file first",
+				file.ID, file.result.Offset, id)
+		}
+	}
+}
+
 // isDistinctFrom is false for two listings of one directory entry, as through a bind mount, unless both have an ID.
 func (f *plannedFile) isDistinctFrom(other *plannedFile) bool {
 	hasSameEntry := f.identity.EntryFingerprint != 0 && f.identity.EntryFingerprint == other.identity.EntryFingerprint && !f.identity.HasHardLinks

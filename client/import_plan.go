@@ -224,6 +224,7 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 		acceptCorrection(file)
 		g.setResult(file)
 	}
+	refuseRecordsOfOtherIDs(files)
 	return nil
 }
 

@@ -27,6 +27,10 @@ func TestImportLocation(t *testing.T) {
 		"PathOfLaterFile":    testImportLocationAtPathOfLaterFile,
 		"Superseded":         testImportSupersededLocation,
 		"UnreadInode":        testImportUnreadInode,
+		"FormerPath":         testImportAtFormerPath,
+		"InodeOfOtherFile":   testImportWithInodeOfOtherFile,
+		"IDAtOtherSource":    testImportIDAtSourceOfEqualFile,
+		"RecordOfOtherID":    testImportSkipsNoRecordOfOtherID,
 		"SourceOfID":         testImportAtSourceOfID,
 	})
 }
@@ -83,7 +87,7 @@ func testImportBlockedLocation(f importFixture) {
 	f.requireImport("m0 m1 --job-id=j", "AB")
 	f.replaceFile("m0/p", "A")
 	remaining := filepath.Join(f.t.TempDir(), "remaining.csv")
-	output, _, err := f.tryRun(f.buildArgs("absent m0 m1 m2 --job-id=j --remaining=" + remaining)...)
+	output, _, err := f.tryRun(f.buildArgs("absent m0 m1 m2 --job-id=j --keep-going --remaining=" + remaining)...)
 	require.Error(f.t, err)
 	require.NotContains(f.t, output, "m0/p")
 	f.writeFiles("absent=D")
@@ -189,7 +193,7 @@ func testImportSupersededLocation(f importFixture) {
 	f.requireImport("b --job-id=j", "A")
 	f.rename("b", "d")
 	f.writeFiles("b/p=A")
-	f.requireRefusal("b d --job-id=j", `b/p.*ambiguous`, "A")
+	f.requireRefusal("b d --job-id=j", `b/p.*ambiguous: the same name and bytes`, "A")
 	f.remove("d")
 	f.requireImport("c --job-id=j --correct="+f.root+"/c/p", "AB")
 	f.requireRefusal("b --job-id=j", `has changed.*offset 1`, "AB")
@@ -216,4 +220,44 @@ func testImportAtSourceOfID(f importFixture) {
 	f.requireFailure(`ambiguous`, append([]string{"import", "--remaining", remaining}, f.writeManifest("manifest.csv", "q x", "p")...)...)
 	f.requireFailure(`ambiguous`, "import", "--manifest", remaining)
 	f.requireManifestImport("AA", "q x", "p y")
+}
+
+func testImportAtFormerPath(f importFixture) {
+	f.importAndRename()
+	f.rename("q", "r")
+	f.requireImport("r --job-id=j", "A")
+	f.writeFiles("q=A")
+	f.requireImport("q --job-id=j", "AA")
+}
+
+func testImportWithInodeOfOtherFile(f importFixture) {
+	f.importAndRename()
+	f.writeFiles("other=B")
+	f.requireImport("other --job-id=j", "AB")
+	f.writeFiles("other=A")
+	f.rename("other", "q")
+	f.requireImport("q --job-id=j", "AB")
+}
+
+func testImportIDAtSourceOfEqualFile(f importFixture) {
+	importWithoutJob := func(row string) int {
+		return *runJSON[fileOutput](f.shell, append([]string{"import"}, f.writeManifest("manifest.csv", row)[1:]...)...).Offset
+	}
+	f.writeFiles("p=A", "q=A")
+	require.Equal(f.t, []int{0, 1}, []int{importWithoutJob("p"), importWithoutJob("q x")})
+	f.rename("p", "r")
+	f.rename("q", "p")
+	require.Equal(f.t, 1, importWithoutJob("p x"))
+	f.remove("p")
+	require.Equal(f.t, 0, importWithoutJob("r y"))
+}
+
+func testImportSkipsNoRecordOfOtherID(f importFixture) {
+	f.writeFiles("a/p=A", "b/p=A")
+	f.requireImport("a --job-id=j", "A")
+	f.writeFiles("a/p=B")
+	f.requireImport("a --job-id=j --correct="+f.root+"/a/p", "AB")
+	f.requireFailure(`import that file first`, append([]string{"import", "--skip-ambiguous"}, f.writeManifest("manifest.csv", "a/p x", "b/p y")...)...)
+	f.requireManifestImport("AB", "a/p x")
+	f.requireManifestImport("ABA", "a/p x", "b/p y")
 }

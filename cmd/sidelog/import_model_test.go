@@ -46,10 +46,11 @@ func TestImportModel(t *testing.T) {
 				for range m.random.IntN(4) {
 					m.changeFile(m.files[m.random.IntN(len(m.files))])
 				}
-				if m.hasJob && !m.reusesPaths && m.random.IntN(3) == 0 {
+				if m.hasJob && m.random.IntN(3) == 0 {
 					m.checkStatus(m.drawList())
 				}
 			}
+			m.checkForcedRerun(m.drawList())
 		})
 	}
 }
@@ -337,15 +338,19 @@ func (m *importModel) parseResults(output string) map[string]fileOutput {
 // mayRefuse reports whether the manual lets an import of files call file ambiguous or changed.
 func (m *importModel) mayRefuse(file *modelFile, files []*modelFile, corrects bool) bool {
 	recordCount := m.recordCounts[file.getName()]
+	sharesName := slices.ContainsFunc(files, func(other *modelFile) bool {
+		return other != file && other.getName() == file.getName() && !other.isNew()
+	})
 	switch {
 	case m.reusesPaths:
 		return true
 	case m.isIdentified(file):
 		return m.hasJob && !file.isSaved() && !corrects
 	case !file.isSaved(), file.getName() != filepath.Base(m.records[file.offset].path) && recordCount > 0:
-		return recordCount > 0
+		return recordCount > 0 || sharesName
 	}
-	return !m.hasJob && (recordCount > 1 || slices.ContainsFunc(files, func(other *modelFile) bool { return !other.isSaved() }))
+	// Without a job ID, the list must look like a rerun.
+	return !m.hasJob && (recordCount > 1 || sharesName || slices.ContainsFunc(files, func(other *modelFile) bool { return !other.isSaved() }))
 }
 
 func (m *importModel) confirmFile(file *modelFile, offset int, corrects bool) {
@@ -379,9 +384,32 @@ func (m *importModel) checkStatus(files []*modelFile) {
 	require.Len(m.t, results, len(files))
 	for _, file := range files {
 		result := results[file.path]
+		if m.reusesPaths {
+			require.True(m.t, result.State != "saved" || m.records[*result.Offset].data == file.data, "false status of %s", file.path)
+			continue
+		}
 		require.Equal(m.t, file.isSaved(), result.State == "saved", "wrong status %s of %s", result.State, file.path)
 		if file.isSaved() {
 			require.Equal(m.t, file.offset, *result.Offset, "wrong status offset of %s", file.path)
 		}
 	}
+}
+
+// checkForcedRerun overrides all refusals, which ends the model's knowledge of the records. An identical rerun must still save nothing.
+func (m *importModel) checkForcedRerun(files []*modelFile) {
+	args := append(m.buildListArgs("import", files), "--skip-ambiguous")
+	for _, file := range files {
+		if m.hasJob && !file.isSaved() {
+			args = append(args, "--correct", filepath.Join(m.root, file.path))
+		}
+	}
+	output, _, err := m.tryRun(args...)
+	if m.parseResults(output); err != nil {
+		return
+	}
+	recordCount := m.getGroupStatus(m.group).NextOffset
+	m.t.Log("rerun")
+	output, _, _ = m.tryRun(args...)
+	m.parseResults(output)
+	require.Equal(m.t, recordCount, m.getGroupStatus(m.group).NextOffset, "an identical rerun saved a file")
 }

@@ -98,6 +98,10 @@ func (q ImportQuery) isDecidedByID(find keyFinder, byName, bySource *pb.KeyRecor
 	if q.findAddedID(find, bySource) != nil {
 		return nameOffset > sourceOffset
 	}
+	// The ID's own record serves as well as an equal one from another source, which may be another file's.
+	if bytes.Equal(byName.Digest, bySource.Digest) && !bytes.Equal(byName.ImportFile.Source, q.File.Source) && q.JobID == "" {
+		return true
+	}
 	// Within a job, an ID cannot pass to another file.
 	isSameFile := bySource.ImportFile.GetOriginOffset(sourceOffset) == byName.ImportFile.GetOriginOffset(nameOffset) ||
 		bySource.ImportFile.IsCorrection() && bySource.ImportFile.GetCorrectsOffset() == nameOffset
