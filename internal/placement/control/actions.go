@@ -151,7 +151,7 @@ func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Acti
 	}
 	// CONFLICT means that the learner is still catching up. After any other
 	// failure the group may be stuck, and must not block other groups' copies.
-	if failure.Code != api.Code_CODE_CONFLICT {
+	if failure.Code != api.Code_CODE_CONFLICT || c.isCopyBlocked(g) {
 		g.releaseCopy()
 	}
 	c.queue.delay(g)

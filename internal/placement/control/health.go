@@ -38,6 +38,7 @@ type observation struct {
 	haltedStores  []uint64
 	// haltTime is since when a replica on a store of the target has been halted, or zero.
 	haltTime time.Time
+	blocked  blockedLearners
 }
 
 // healthTracker judges the groups by the reports, and caches the cluster's counts (I12).
@@ -64,6 +65,7 @@ func (h *healthTracker) observeHealth(g *group, storeID uint64, replica *pb.Repl
 			g.observeElection(h.now)
 		}
 		o.problems = o.mergeProblems(replica)
+		o.blocked.observeLeader(replica, h.now)
 		o.leader, o.term, o.handoverDeadline, o.isKnown = storeID, replica.Term, time.Time{}, true
 	case o.leader == storeID:
 		o.leader, o.handoverDeadline = 0, h.now.Add(handoverTimeout)

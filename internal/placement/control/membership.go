@@ -24,9 +24,17 @@ const (
 
 // repairTarget replaces the target's stores that cannot hold their replica.
 func (c *Controller) repairTarget(g *group) {
+	if g.isOnTarget {
+		g.observed.blocked.replacedIDs = nil
+	}
 	stores := g.targetStores // a copy, since setTarget changes it
 	for _, s := range stores[:len(g.target)] {
 		if !c.needsReplacement(g, s) {
+			if c.isBlockedLearner(g, s) {
+				if target := c.replaceBlockedLearner(g, s); target != nil {
+					c.setTarget(g, target)
+				}
+			}
 			continue
 		}
 		// A successor registers with its first report and is live after its last page.
@@ -60,6 +68,8 @@ func (c *Controller) needsReplacement(g *group, s *store) bool {
 	case s.live && slices.Contains(g.observed.haltedStores, s.record.Id) && hasLasted(g.observed.haltTime, c.deadAfter, c.now):
 		// A leader has applied the entry, so another replica may too.
 		return c.isLive(g.observed.leader)
+	case hasVoter && c.isUnbalancedFullVoter(g, s):
+		return true
 	case s.live:
 		return !hasVoter && (!s.isAvailable() || s.lacksPayloadSpace() || (!s.isPreferred() && catalog.FindMember(g.config, s.record.Id) == nil))
 	case hasVoter:
