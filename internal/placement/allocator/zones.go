@@ -119,3 +119,8 @@ func countInZone(members []*store, zone string) (count int) {
 	}
 	return count
 }
+
+// CanSurviveZoneLoss reports whether the stores in service let a group of replicaCount keep a majority without any one zone.
+func (a *Allocator) CanSurviveZoneLoss(replicaCount int) bool {
+	return a.expectedZoneLimits[replicaCount] <= (replicaCount-1)/2
+}

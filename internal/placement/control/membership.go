@@ -94,12 +94,13 @@ func (g *group) lacksPayloadQuorum() bool {
 	return g.id != catalog.MetaGroupID && storingCount <= len(g.target)/2 && liveCount > len(g.target)/2
 }
 
-// resizeMetaGroup gives the meta group 5 voters if there are 5 stores, else 3.
+// resizeMetaGroup gives the meta group 5 voters if there are 5 stores, unless only 3 voters survive the loss of a zone.
 func (c *Controller) resizeMetaGroup() {
 	meta := c.groups[catalog.MetaGroupID]
 	replicaCount := 3
+	losesZoneSurvival := c.allocator.CanSurviveZoneLoss(replicaCount) && !c.allocator.CanSurviveZoneLoss(allocator.MaxReplicaCount)
 	// A recovered meta group starts with one voter, and must not wait for five live stores.
-	if c.countInService() >= allocator.MaxReplicaCount && len(meta.target) >= replicaCount && !c.isMetaDecommissioningBlocked() {
+	if c.countInService() >= allocator.MaxReplicaCount && len(meta.target) >= replicaCount && !losesZoneSurvival && !c.isMetaDecommissioningBlocked() {
 		replicaCount = allocator.MaxReplicaCount
 	}
 	if len(meta.target) == replicaCount {

@@ -279,3 +279,23 @@ func TestZoneSpreadWaitsForANodeThatCannotTakeReplicas(t *testing.T) {
 		})
 	}
 }
+
+func TestMetaGroupGrowsOnlyIfItStillSurvivesAZone(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 3)
+	meta := s.groups[catalog.MetaGroupID]
+	for range 2 {
+		s.addNode().status.Zone = "0"
+	}
+	s.run(2 * time.Minute)
+	require.Equal(t, map[string]int{"0": 1, "1": 1, "2": 1}, s.countVotersByZone(meta))
+
+	added := s.addNode()
+	added.status.Zone = "1"
+	s.run(2 * time.Minute)
+	require.Equal(t, map[string]int{"0": 2, "1": 2, "2": 1}, s.countVotersByZone(meta))
+
+	require.NoError(t, s.setState(added, api.NodeState_NODE_STATE_DECOMMISSIONING))
+	s.run(2 * time.Minute)
+	require.Equal(t, map[string]int{"0": 1, "1": 1, "2": 1}, s.countVotersByZone(meta))
+}

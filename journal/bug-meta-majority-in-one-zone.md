@@ -1,0 +1,7 @@
+# Added nodes put the meta group's majority into one zone
+
+- **Found by** an independent model tester of the operator's tools.
+- **Showed:** with zones of 3, 1 and 1 nodes, `status` said HEALTHY, and the loss of the first zone left the meta group without a majority.
+- **Cause:** the meta group grew to five voters as soon as five stores were in service.
+- **Fix:** it keeps three voters while only those can survive the loss of a zone. It then survives one failed node instead of two.
+- **Test:** `TestMetaGroupGrowsOnlyIfItStillSurvivesAZone`.
