@@ -19,7 +19,7 @@ import (
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
 
-var backupSeedCount = flag.Uint64("backup.seeds", 2, "histories that TestBackupModel runs")
+var backupSeedCount = flag.Uint64("backup.seeds", 4, "histories that TestBackupModel runs")
 
 // modelLog is a group or a saved copy of it. Each record's content is unique.
 type modelLog struct {
@@ -67,10 +67,10 @@ func TestBackupModel(t *testing.T) {
 				requiredRecords: map[string]int{}, refusableNames: map[string]bool{},
 			}
 			sh.run("group", "create", "unchanged") // Each run therefore adds a generation.
-			events := slices.Insert([]func(){m.saveImage, m.rollBackNodes}, m.random.IntN(3), m.recoverCluster)
+			events := slices.Insert([]func(){m.saveImage, m.rollBackNodes}, int(2*seed%3), m.recoverCluster)
 			for _, runEvent := range append(events, m.saveGeneration) {
-				for range 30 {
-					m.runStep()
+				for range 20 {
+					m.runStep(fmt.Sprint("g", m.random.IntN(3)), m.random.IntN(deleteLimit))
 				}
 				runEvent()
 			}
@@ -78,26 +78,33 @@ func TestBackupModel(t *testing.T) {
 	}
 }
 
-func (m *backupModel) runStep() {
-	name := fmt.Sprint("g", m.random.IntN(3))
+// The choice of runStep selects the first operation whose limit exceeds it. A missing group is restored or created instead.
+const (
+	backupLimit   = 3
+	appendLimit   = 13
+	truncateLimit = 18
+	deleteLimit   = 20
+)
+
+func (m *backupModel) runStep(name string, choice int) {
 	group, exists := m.groups[name]
 	saved, isSaved := m.copies[name]
 	m.sequence++
-	switch choice := m.random.IntN(20); {
-	case choice < 3:
+	switch {
+	case choice < backupLimit:
 		m.saveGeneration()
 		return
-	case !exists && isSaved && choice < 13:
+	case !exists && isSaved && choice < appendLimit:
 		require.ElementsMatch(m.t, saved.records[saved.firstOffset:], m.restoreCopy(m.shell, m.latestGeneration, name, name))
 		group = modelLog{m.sequence, saved.firstOffset, saved.records}
 	case !exists:
 		m.run("group", "create", name)
 		group, m.refusableNames[name] = modelLog{incarnation: m.sequence}, m.refusableNames[name] || len(saved.records) > 0
-	case choice < 13:
+	case choice < appendLimit:
 		record := fmt.Sprint("record-", m.sequence)
 		m.withInput(record).run("append", name)
 		group.records = append(slices.Clip(group.records), record)
-	case choice < 18:
+	case choice < truncateLimit:
 		group.firstOffset = max(group.firstOffset, len(group.records)-m.random.IntN(3)/2)
 		m.run("truncate", name, "--before", fmt.Sprint(group.firstOffset))
 		m.releaseRecords(group.records[:group.firstOffset])
@@ -186,7 +193,12 @@ func (m *backupModel) saveImage() {
 	m.image = maps.Clone(m.groups)
 }
 
+// rollBackNodes loses a saved record of each group. Most groups then reuse the saved offsets before the next backup.
 func (m *backupModel) rollBackNodes() {
+	for _, name := range slices.Sorted(maps.Keys(m.groups)) {
+		m.runStep(name, appendLimit-1)
+	}
+	m.saveGeneration()
 	m.t.Log("roll back")
 	m.restartNodes(func(node *devcluster.Node) error { return node.RestoreCopy(devcluster.RestoreByRename) })
 	m.groups = m.image
@@ -194,6 +206,15 @@ func (m *backupModel) rollBackNodes() {
 		// A recovery after the image has given the saved groups other IDs.
 		isContinued := !m.isRecoveredAfterImage && m.groups[name].incarnation == saved.incarnation && len(m.groups[name].records) >= len(saved.records)
 		m.refusableNames[name] = m.refusableNames[name] || !isContinued
+	}
+	for _, name := range slices.Sorted(maps.Keys(m.copies)) {
+		if m.random.IntN(4) > 0 {
+			m.runStep(name, truncateLimit-1)
+			for len(m.groups[name].records) < len(m.copies[name].records) {
+				m.runStep(name, appendLimit-1)
+			}
+			m.runStep(name, truncateLimit-1)
+		}
 	}
 }
 
