@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"net"
+	"net/http"
+	"os"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -16,6 +18,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
@@ -118,5 +121,31 @@ func TestIdleGuardFollowsThePartsOfAResponse(t *testing.T) {
 				return nil
 			})
 		}))
+	})
+}
+
+// slowResponseWriter takes 8 KiB/s.
+type slowResponseWriter struct {
+	http.ResponseWriter
+	deadline time.Time
+}
+
+func (w *slowResponseWriter) SetWriteDeadline(deadline time.Time) error {
+	w.deadline = deadline
+	return nil
+}
+
+func (w *slowResponseWriter) Write(data []byte) (int, error) {
+	if time.Sleep(time.Duration(len(data)) * time.Second / (8 << 10)); time.Now().After(w.deadline) {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return len(data), nil
+}
+
+func TestHTTPWriteDeadlineFollowsThePartsOfAChunk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		active := &activeCall{responses: newClientMemory("node", memory.Budget{}).responses}
+		c := &call{writer: &slowResponseWriter{}, request: new(http.Request).WithContext(context.WithValue(t.Context(), activeCallKey{}, active))}
+		require.NoError(t, c.writeBody(make([]byte, api.MaxChunkBytes)))
 	})
 }
