@@ -126,7 +126,7 @@ func (g *Group) startRefresh() {
 		<-lookup.done
 		found := lookup.routes[g.name]
 		g.isDeleted.Store(found.GroupId > g.id || found.Error.GetCode() == api.Code_CODE_GROUP_NOT_FOUND)
-		if isConfirmed(found) {
+		if isConfirmed(found) && (found.GroupId == g.id || found.Error.GetCode() == api.Code_CODE_GROUP_NOT_FOUND) {
 			g.isIDUnconfirmed.Store(false)
 		}
 		if found.GroupId == g.id {
