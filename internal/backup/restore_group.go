@@ -129,7 +129,7 @@ func (r *groupRestorer) compareExistingGroup(ctx context.Context, status *api.Gr
 		}
 	}
 	index := slices.IndexFunc(r.saved.Cursors, func(cursor *api.Cursor) bool { return !hasReachedCursor(status, cursor) })
-	switch retention := r.getRetention(); {
+	switch {
 	case index >= 0:
 		return fmt.Errorf("its cursor %s is missing or below the backup's offset %d", r.saved.Cursors[index].Name, r.saved.Cursors[index].Offset)
 	case status.Epoch < r.saved.Epoch:
@@ -138,7 +138,13 @@ func (r *groupRestorer) compareExistingGroup(ctx context.Context, status *api.Gr
 		return errors.New("it is not sealed, and the backup is")
 	case getReplicaCount(r.group, status) != r.getSavedReplicaCount():
 		return fmt.Errorf("it has %d replicas, and the backup %d", getReplicaCount(r.group, status), r.getSavedReplicaCount())
-	case retention.UseClusterDefault != status.Retention.GetUseClusterDefault(), !retention.UseClusterDefault && !retention.EqualVT(status.Retention):
+	}
+	return r.compareRetention(status)
+}
+
+func (r *groupRestorer) compareRetention(status *api.GroupStatus) error {
+	retention := r.getRetention()
+	if retention.UseClusterDefault != status.Retention.GetUseClusterDefault() || (!retention.UseClusterDefault && !retention.EqualVT(status.Retention)) {
 		return fmt.Errorf("its retention is {%v}, expected {%v}", status.Retention, retention)
 	}
 	return nil
@@ -215,6 +221,9 @@ func (r *groupRestorer) checkFinishedRestore(status *api.GroupStatus) error {
 	}
 	if isTruncated {
 		r.addWarning("group %s was restored earlier, and its retention has dropped the records below offset %d since", status.Group, status.FirstOffset)
+	}
+	if err := r.compareRetention(status); err != nil && r.options.Retention != nil {
+		return fmt.Errorf("group %s was restored earlier and is left as it is: %w; 'sidelog group set' changes the retention", status.Group, err)
 	}
 	// The earlier run had too few nodes, or an operator has lowered the count since. Only an operator sets a higher one.
 	if count, expected := getReplicaCount(r.group, status), r.getSavedReplicaCount(); count < expected {
