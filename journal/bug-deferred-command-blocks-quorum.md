@@ -9,3 +9,6 @@
 **Fix.** It defers commands only while a quorum of live stores has a reserve. Otherwise the leader refuses new ones, so the backlog cannot grow.
 
 **Test.** `node.TestFullFollowerStoresDeferredCommandsOnceTheQuorumNeedsIt`.
+
+**Its limit.** A backlog of commands above all ballasts spent them and stalled every group of the node. The follower keeps deferring such a backlog, like
+[missed appends](bug-full-follower-missed-append.md) that do not fit. Test: `node.TestDeferredCommandsAboveTheReserveStallNoOtherGroup`.

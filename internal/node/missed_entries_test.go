@@ -161,3 +161,17 @@ func (n *testNode) useCapUpToLevel(level disk.SpaceLevel) {
 	}
 	time.Sleep(time.Second)
 }
+
+func TestDeferredCommandsAboveTheReserveStallNoOtherGroup(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		current, fenced, follower := c.createGroupWithRecord(100_000), c.createGroup(), c.nodes[2]
+		fenced.spendReserve(follower)
+		require.NoError(t, fenced.repeatFence(5000))
+		takeFreeBytes(follower)
+		c.nodes[1].stop()
+		time.Sleep(20 * time.Second)
+		require.Zero(t, follower.writer.GetStallDuration(), "a commit waits for space")
+		require.NoError(t, current.tryTruncation(1))
+	}, withTinyReserve)
+}

@@ -81,7 +81,15 @@ func (s *sequencer) freesConsumedRecords(moved *api.Cursor) bool {
 // defersWrites reports whether this follower omits the writes that free too little.
 // Without a quorum of other stores, every later entry waits for them, even if they have committed.
 func (r *replica) defersWrites() bool {
-	return r.log.GroupID() != MetaGroupID && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceReserveLow && r.hasQuorumOfOtherStores()
+	return r.log.GroupID() != MetaGroupID && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceReserveLow &&
+		(r.hasQuorumOfOtherStores() || r.hasMissedMoreThanBallasts())
+}
+
+// hasMissedMoreThanBallasts reports whether storing the missed entries would only stall every group of the store.
+func (r *replica) hasMissedMoreThanBallasts() bool {
+	const minStoredEntryBytes = 32
+	missedCount := int64(r.gate.stall.leaderCommit) - int64(r.log.GetLast().Index)
+	return missedCount*minStoredEntryBytes > r.log.GetSpaceAccount().GetCommitRoomBytes()
 }
 
 // defersCommand reports whether this follower stores command only once its quorum waits for it.

@@ -36,7 +36,7 @@ type quorumRoom struct {
 func (a *Account) updateQuorumRoomLocked(level SpaceLevel) {
 	quota, disk := a.getLimitsLocked()
 	freeBytes := max(0, min(quota.getHeadroomBytes(PurposeQuorum), disk.getHeadroomBytes(PurposeQuorum), a.getInodeLimitLocked().getHeadroomBytes(PurposeQuorum)))
-	measuredBytes := freeBytes + max(0, a.startBallastBytes-a.startBallast.keptBytes.Load())/2
+	measuredBytes := freeBytes + a.getSpareStartBytesLocked()/2
 	remainingBytes := measuredBytes
 	if former := a.quorumRoom; level >= SpaceExhausted {
 		remainingBytes = min(measuredBytes, former.remainingBytes+max(0, measuredBytes-former.measuredBytes))
@@ -54,4 +54,15 @@ func (a *Account) HasQuorumRoom(entryBytes, payloadBytes int64) bool {
 // ChargeQuorumRoom subtracts entryBytes from the quorum room.
 func (a *Account) ChargeQuorumRoom(entryBytes int64) {
 	a.updateAccount(func() { a.quorumRoom.remainingBytes -= entryBytes })
+}
+
+// GetCommitRoomBytes returns the free space and the parts of the ballasts that commits use before the compaction ballast.
+func (a *Account) GetCommitRoomBytes() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return max(a.diskFreeBytes, 0) + a.ballastBytes + a.getSpareStartBytesLocked()
+}
+
+func (a *Account) getSpareStartBytesLocked() int64 {
+	return max(0, a.startBallastBytes-a.startBallast.keptBytes.Load())
 }
