@@ -17,4 +17,7 @@ It could then no longer expose a rollback of that peer to a count in between, so
 The file has the layout of `log-tail`, and is created while there is room. A start takes the later position of each peer, and its first commit saves them.
 It fails while a read error can hide the last record. Above 681 peers, and before format 4, the store still commits.
 
+**Open.** Creating the file on a full disk spent a small reserve, so it needs 512 KiB of free space or ballasts. Without it, the commits still spend the reserve.
+`node.TestDiskThatFillsBeforeTheReserveFilesExist` is expected to fail.
+
 **Tests.** `node.TestSavesOfPeerPositionsLeaveTheReserve`, `TestRestartsOfAPeerLeaveTheReserve`, `TestStartFailsWhileThePeerPositionsAreUnreadable`.

@@ -15,3 +15,4 @@ It defers all three until they free as much, or its quorum needs it. From cluste
 **Cost.** Smaller truncations get `disk_full` until one unit is free, and retention waits for 32 KiB.
 
 **Tests.** `node.TestTruncationCommitsAfterManySmallTruncations`, `TestFullFollowerDefersSmallTruncations`, `TestTruncationOfAllRecordsUsesTheLastReserveIfItFreesABlock`.
+The first now waits for the nodes' reserve files. It filled the disks 50 ms after their first start, and then failed in 6 of 16 runs, which [stays open](bug-low-reserve-drops-peer-positions.md).

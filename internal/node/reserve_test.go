@@ -14,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func withTinyReserve(n *testNode) { n.options.MaxDiskBytes = 4 << 20 }
@@ -229,6 +230,7 @@ func TestTruncationCommitsAfterManySmallTruncations(t *testing.T) {
 		for _, n := range c.nodes {
 			defer n.setFaults(faultfs.Faults{})
 		}
+		time.Sleep(2 * time.Second) // The nodes create their ballasts.
 		for offset := uint64(1); offset < smallRecordCount; offset++ {
 			takeFreeBytes(c.nodes...)
 			if err := g.tryTruncation(offset); err != nil {
@@ -278,6 +280,7 @@ func TestTruncationOfAllRecordsUsesTheLastReserveIfItFreesABlock(t *testing.T) {
 
 // spendReserve fills the disks of nodes, and sends fences until a majority of them has a low reserve.
 func (g testGroup) spendReserve(nodes ...*testNode) {
+	time.Sleep(2 * time.Second) // The nodes create their files.
 	for lowCount := 0; lowCount <= len(nodes)/2; {
 		takeFreeBytes(nodes...)
 		_ = g.repeatFence(1) // The last one may be refused.
@@ -337,4 +340,42 @@ func TestPeersSeeAStoreOverItsQuotaAsRefusingImports(t *testing.T) {
 		impaired.setFaults(faultfs.Faults{})
 		requireReportedLevel(disk.SpaceOK)
 	})
+}
+
+// restartWithoutPeerPositionFile gives the state of a node that has activated cluster version 4 on a full disk.
+func (n *testNode) restartWithoutPeerPositionFile() {
+	time.Sleep(2 * time.Second) // The node creates its files.
+	n.crashNode()
+	require.NoError(n.cluster.t, n.baseFS.Remove(n.options.Directory+"/db/"+logstore.PeerPositionFileName))
+	n.startWithFreeBytes(0)
+	takeFreeBytes(n)
+	n.files.GetAccount().RequestPoll()
+}
+
+func TestCreationOfThePeerPositionFileLeavesASmallReserve(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.nodes[2].restartWithoutPeerPositionFile()
+		time.Sleep(500 * time.Millisecond)
+		require.Zero(t, c.nodes[2].measureMainStoreFiles(logstore.PeerPositionFileName))
+	}, withTinyReserve)
+}
+
+// FUL-4.
+func TestDiskThatFillsBeforeTheReserveFilesExist(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroup(), c.nodes[2]
+		follower.restartWithoutPeerPositionFile()
+		var violation error
+		for count := 0; count < 10_000 && violation == nil; count++ {
+			require.NoError(t, g.repeatFence(1))
+			time.Sleep(200 * time.Millisecond)
+			takeFreeBytes(follower)
+			if duration := follower.writer.GetStallDuration(); duration > 5*time.Second {
+				violation = fmt.Errorf("after %d fences, a commit has waited %s for space", count, duration)
+			}
+		}
+		knownbug.ExpectFailure(t, "A disk that fills before the node has created its reserve files can stop its commits", violation)
+	}, withTinyReserve)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/slotfile"
@@ -19,10 +20,13 @@ const (
 	PeerPositionFileName = "peer-positions"
 	// peerPositionBytes holds a store ID, a boot ID and a sync count.
 	peerPositionBytes = 3 * 8
+	// peerPositionFileRoomBytes is eight times the size of the file.
+	peerPositionFileRoomBytes = 512 << 10
 )
 
 type peerPositionFile struct {
-	// token guards the other fields. It is a channel because it is held across I/O.
+	exists atomic.Bool
+	// token guards the fields below. It is a channel because it is held across I/O.
 	token    chan struct{}
 	file     *slotfile.File
 	sequence uint64
@@ -34,7 +38,8 @@ type peerPositionFile struct {
 func (s *Store) loadPeerPositionFile() error {
 	f, path := &s.history.file, s.config.FS.PathJoin(s.config.Directory, DirectoryName, PeerPositionFileName)
 	f.token, f.file = make(chan struct{}, 1), slotfile.Read(s.config.FS, path, 0)
-	if err := f.file.CheckComplete(math.MaxUint64, true); err != nil && !errors.Is(err, slotfile.ErrIncomplete) {
+	err := f.file.CheckComplete(math.MaxUint64, true)
+	if f.exists.Store(err == nil); err != nil && !errors.Is(err, slotfile.ErrIncomplete) {
 		return fmt.Errorf("read %s: %w", path, err)
 	}
 	var payload []byte
@@ -45,9 +50,14 @@ func (s *Store) loadPeerPositionFile() error {
 	return nil
 }
 
+// canUsePeerPositionFile is false while the creation of the file would take a large part of the reserve.
+func (s *Store) canUsePeerPositionFile() bool {
+	return s.canUseFormat4() && (s.history.file.exists.Load() || s.config.Files.GetAccount().GetCommitRoomBytes() >= peerPositionFileRoomBytes)
+}
+
 // OpenPeerPositionFile creates the file once the store has format 4. The owner calls it periodically, so that this precedes a full disk.
 func (s *Store) OpenPeerPositionFile(ctx context.Context) error {
-	if !s.canUseFormat4() {
+	if !s.canUsePeerPositionFile() {
 		return nil
 	}
 	return s.updatePeerPositionFile(ctx, func(*peerPositionFile) error { return nil })
@@ -65,6 +75,7 @@ func (s *Store) updatePeerPositionFile(ctx context.Context, update func(*peerPos
 	err := s.getFailure()
 	if err == nil && !f.file.IsOpen() {
 		err = f.file.OpenForWrite(f.sequence, nil)
+		f.exists.Store(err == nil)
 	}
 	if err == nil {
 		err = update(f)
@@ -79,7 +90,7 @@ func (s *Store) updatePeerPositionFile(ctx context.Context, update func(*peerPos
 func (w *Writer) SavePeerPositions(ctx context.Context) error {
 	s := w.store
 	payload, changeCount := s.history.encodePeerPositions()
-	if !s.canUseFormat4() || s.config.Files.GetSpaceLevel() < disk.SpaceExhausted || len(payload) > slotfile.MaxPayloadBytes {
+	if !s.canUsePeerPositionFile() || s.config.Files.GetSpaceLevel() < disk.SpaceExhausted || len(payload) > slotfile.MaxPayloadBytes {
 		return w.Commit(ctx, &Write{})
 	}
 	return s.updatePeerPositionFile(ctx, func(f *peerPositionFile) error {
