@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/catalogversion"
 	"github.com/milvale/sidelog/internal/pb"
@@ -254,13 +256,18 @@ func (l *leader) commitGroupAction(ctx context.Context, action *metapb.Action, p
 	for {
 		batch := &control.Batch{Actions: []*metapb.Action{action}}
 		var needsNoSeal bool
+		var lostAddresses map[uint64]string
 		l.inspect(func(c *control.Controller) {
 			needsNoSeal = c.IsDeleted(action.GroupId) || (action.Force && c.IsBeyondRepair(action.GroupId))
+			lostAddresses = c.ListLostVoters(action.GroupId)
 			batch.StoreID = c.GetLeader(action.GroupId)
 			batch.Address = c.GetAddress(batch.StoreID)
 		})
 		if needsNoSeal {
-			return nil
+			if failure = l.checkStoresAreSilent(ctx, lostAddresses); failure == nil {
+				return nil
+			}
+			batch.StoreID, searchTime = 0, time.Now().Add(relaySearchDelay)
 		}
 		address := batch.Address
 		if batch.StoreID == 0 && time.Now().After(searchTime) {
@@ -287,6 +294,21 @@ func (l *leader) commitGroupAction(ctx context.Context, action *metapb.Action, p
 			return api.Unknownf(api.Code_CODE_UNAVAILABLE, "cannot %s: %v", purpose, failure)
 		}
 	}
+}
+
+// checkStoresAreSilent fails if a lost store has returned, and so may serve its groups before the controller has registered it.
+func (l *leader) checkStoresAreSilent(ctx context.Context, addresses map[uint64]string) *api.Error {
+	failures := l.service.callStores(addresses, func(storeID uint64, _ metapb.PeerClient) error {
+		identity, _ := l.service.probe(ctx, addresses[storeID], &metapb.ProbeRequest{}, grpc.WaitForReady(true))
+		if identity.GetStoreId() == storeID {
+			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s was marked as lost, but answers and has not reported yet", addresses[storeID])
+		}
+		return ctx.Err()
+	})
+	for _, err := range failures {
+		return api.AsError(err)
+	}
+	return nil
 }
 
 // SetReplicaCount changes a group to 3 or 5 replicas. It waits a few seconds

@@ -188,6 +188,19 @@ func (c *Controller) IsBeyondRepair(groupID uint64) bool {
 	return remainingCount <= len(voters)/2 || c.isRetired(groupID)
 }
 
+// ListLostVoters returns, by store ID, the addresses of the group's voters that are marked as lost and have one.
+func (c *Controller) ListLostVoters(groupID uint64) map[uint64]string {
+	addresses := map[uint64]string{}
+	if g := c.groups[groupID]; g != nil {
+		for _, storeID := range catalog.ListVoters(g.config) {
+			if record := c.getOrAddStore(storeID).record; record.State == api.NodeState_NODE_STATE_LOST && record.Address != "" {
+				addresses[storeID] = record.Address
+			}
+		}
+	}
+	return addresses
+}
+
 // SetReplicaCount changes the group's target to replicaCount stores and returns
 // the group's ID, which must equal pinnedID unless that is 0.
 func (c *Controller) SetReplicaCount(name string, pinnedID uint64, replicaCount int) (uint64, error) {
