@@ -1,37 +1,40 @@
 package main
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestImportLocation(t *testing.T) {
 	t.Parallel()
 	sh, _ := startCluster(t, devcluster.Config{})
 	runImportTests(t, sh, map[string]func(importFixture){
-		"RenamedAndReplaced": testImportRenamedAndReplacedFile,
-		"ReplacedAndRenamed": testImportReplacedAndRenamedFile,
-		"Restored":           testImportLocationOfRestoredGroup,
-		"Blocked":            testImportBlockedLocation,
-		"VacatedPath":        testImportAtVacatedPath,
-		"VacatedByID":        testImportAtPathVacatedByID,
-		"FormerInode":        testImportFormerInode,
-		"Ambiguous":          testImportKeepsAmbiguousLocation,
-		"LaterBytes":         testImportLocationWithLaterBytes,
-		"SharedName":         testImportLocationOfSharedName,
-		"EqualSibling":       testImportLocationBesideEqualSibling,
-		"PathOfLaterFile":    testImportLocationAtPathOfLaterFile,
-		"Superseded":         testImportSupersededLocation,
-		"UnreadInode":        testImportUnreadInode,
-		"FormerPath":         testImportAtFormerPath,
-		"InodeOfOtherFile":   testImportWithInodeOfOtherFile,
-		"IDAtOtherSource":    testImportIDAtSourceOfEqualFile,
-		"RecordOfOtherID":    testImportSkipsNoRecordOfOtherID,
-		"SourceOfID":         testImportAtSourceOfID,
+		"RenamedAndReplaced":  testImportRenamedAndReplacedFile,
+		"ReplacedAndRenamed":  testImportReplacedAndRenamedFile,
+		"Restored":            testImportLocationOfRestoredGroup,
+		"Blocked":             testImportBlockedLocation,
+		"VacatedPath":         testImportAtVacatedPath,
+		"VacatedByID":         testImportAtPathVacatedByID,
+		"FormerInode":         testImportFormerInode,
+		"Ambiguous":           testImportKeepsAmbiguousLocation,
+		"LaterBytes":          testImportLocationWithLaterBytes,
+		"SharedName":          testImportLocationOfSharedName,
+		"EqualSibling":        testImportLocationBesideEqualSibling,
+		"PathOfLaterFile":     testImportLocationAtPathOfLaterFile,
+		"Superseded":          testImportSupersededLocation,
+		"UnreadInode":         testImportUnreadInode,
+		"FormerPath":          testImportAtFormerPath,
+		"InodeOfOtherFile":    testImportWithInodeOfOtherFile,
+		"IDAtOtherSource":     testImportIDAtSourceOfEqualFile,
+		"RecordOfOtherID":     testImportSkipsNoRecordOfOtherID,
+		"CorrectedSourceOfID": testImportCorrectionAtSourceOfID,
+		"SourceOfID":          testImportAtSourceOfID,
 	})
 }
 
@@ -260,4 +263,19 @@ func testImportSkipsNoRecordOfOtherID(f importFixture) {
 	f.requireFailure(`import that file first`, append([]string{"import", "--skip-ambiguous"}, f.writeManifest("manifest.csv", "a/p x", "b/p y")...)...)
 	f.requireManifestImport("AB", "a/p x")
 	f.requireManifestImport("ABA", "a/p x", "b/p y")
+}
+
+func testImportCorrectionAtSourceOfID(f importFixture) {
+	f.writeFiles("p=A")
+	f.requireManifestImport("A", "p")
+	f.requireManifestImport("A", "p x")
+	f.rename("p", "q")
+	f.writeFiles("p=B")
+	f.requireImport("p --job-id=j --correct="+f.root+"/p", "AB")
+	f.run(append([]string{"import"}, f.writeManifest("manifest.csv", "q x", "p y")...)...)
+	var violation error
+	if recordCount := f.getGroupStatus(f.group).NextOffset; recordCount != 2 {
+		violation = fmt.Errorf("the group has %d records after an ID was added, expected 2", recordCount)
+	}
+	knownbug.ExpectFailure(f.t, "A correction at the former path of a file with an `id` is saved again when it gets its own `id`", violation)
 }
