@@ -194,7 +194,8 @@ func waitForNode(ctx context.Context, s *session, node *api.NodeStatus,
 	})
 	if err != nil {
 		if node.GetState() == api.NodeState_NODE_STATE_DECOMMISSIONING && node.GetLive() && node.GetReplicaCount() == 0 {
-			return nil, fmt.Errorf("the node has no replicas, but a group may need its lost store; recover the unavailable groups first: %w", err)
+			return nil, fmt.Errorf("the node has no replicas, but a group may need its lost store, or its disk has not confirmed their removal; "+
+				"recover the unavailable groups first, or stop a node whose disk hangs: %w", err)
 		}
 		return nil, fmt.Errorf("the node still has %d replicas and leads %d: %w", node.GetReplicaCount(), node.GetLeaderCount(), err)
 	}
