@@ -71,6 +71,7 @@ func (d *Directory) Prune(ctx context.Context, policy PrunePolicy) (PruneResult,
 		defer lock.Close()
 	}
 	p := &pruner{Directory: d, policy: policy, references: map[uint64]*references{}, result: PruneResult{Generations: []uint64{}}}
+	p.unconfirmed, p.predecessors = map[string][]*backuppb.GroupCopy{}, map[string][]*backuppb.GroupCopy{}
 	if err := p.planRemovals(); err != nil {
 		return PruneResult{}, err
 	}
@@ -94,7 +95,10 @@ type pruner struct {
 	removed *backuppb.Generation
 	// reduced holds the reduced manifests that are to replace their generations.
 	reduced []*backuppb.Generation
-	result  PruneResult
+	// unconfirmed holds the unconfirmed copies that stay, and predecessors, by group name, their earlier copies that go.
+	unconfirmed  map[string][]*backuppb.GroupCopy
+	predecessors map[string][]*backuppb.GroupCopy
+	result       PruneResult
 }
 
 type references struct {
@@ -145,7 +149,7 @@ func (p *pruner) planRemovals() error {
 		case err != nil:
 			return fmt.Errorf("nothing was removed, because the files that generation %d needs are unknown; remove it with --generation, or delete its manifest: %w", number, err)
 		case isReduced(generation):
-			p.addReferences(generation)
+			p.keepReduced(generation)
 		default:
 			p.kept = append(p.kept, generation)
 			p.addReferences(generation)
@@ -165,6 +169,11 @@ func (p *pruner) planRemoval(number uint64, generation *backuppb.Generation) (er
 		}
 	}
 	p.removed = cmp.Or(p.removed, generation)
+	for _, saved := range generation.GetGroups() {
+		if name := saved.Status.GetGroup(); p.unconfirmed[name] != nil && findCopy(reduced, name) == nil && saved.Generation != format1Generation {
+			p.predecessors[name] = append(p.predecessors[name], saved)
+		}
+	}
 	if reduced == nil {
 		p.result.Generations = append(p.result.Generations, number)
 		return nil
@@ -172,9 +181,17 @@ func (p *pruner) planRemoval(number uint64, generation *backuppb.Generation) (er
 	if !isReduced(generation) {
 		p.reduced, generation = append(p.reduced, reduced), reduced
 	}
-	p.addReferences(generation)
+	p.keepReduced(generation)
 	p.result.UnconfirmedGenerations = append(p.result.UnconfirmedGenerations, number)
 	return nil
+}
+
+func (p *pruner) keepReduced(generation *backuppb.Generation) {
+	p.addReferences(generation)
+	for _, saved := range generation.Groups {
+		name := saved.Status.GetGroup()
+		p.unconfirmed[name] = append(p.unconfirmed[name], saved)
+	}
 }
 
 func (p *pruner) addReferences(generation *backuppb.Generation) {

@@ -32,7 +32,7 @@ func (p *pruner) checkRestorability(ctx context.Context) error {
 	for _, generation := range p.kept {
 		names = slices.Compact(slices.Sorted(slices.Values(append(names, listCopyNames(generation)...))))
 	}
-	if err := p.checkLatestCopies(ctx, v, names); err != nil {
+	if err := cmp.Or(p.checkLatestCopies(ctx, v, names), p.checkUnconfirmedCopies(ctx, v)); err != nil {
 		return err
 	}
 	err := runTasks(ctx, names, math.MaxInt64, func(ctx context.Context, _ *task, name string) error {
@@ -63,6 +63,26 @@ func (p *pruner) checkLatestCopies(ctx context.Context, v *verifier, keptNames [
 		}
 	}
 	return nil
+}
+
+// checkUnconfirmedCopies refuses to remove the intact predecessor of a damaged unconfirmed copy, which no backup can fetch again.
+func (p *pruner) checkUnconfirmedCopies(ctx context.Context, v *verifier) error {
+	if p.policy.AcceptReplaced {
+		return nil
+	}
+	for name, predecessors := range p.predecessors {
+		var damage error
+		for _, saved := range p.unconfirmed[name] {
+			damage = cmp.Or(damage, v.verifyCopy(ctx, saved))
+		}
+		for _, saved := range predecessors {
+			if damage != nil && mayBeIntact(v.verifyCopy(ctx, saved)) {
+				return fmt.Errorf("nothing was removed, because the unconfirmed copy of group %s is damaged, and generation %d has an intact one; "+
+					"restore that, or pass --accept-replaced: %w", name, saved.Generation, damage)
+			}
+		}
+	}
+	return context.Cause(ctx)
 }
 
 // mayBeIntact reports whether the result of a check is no evidence of damage.

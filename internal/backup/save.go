@@ -112,7 +112,10 @@ func (r *saveRun) loadPreviousGeneration() error {
 	}
 	for _, number := range slices.Backward(numbers) {
 		r.generation.Number = max(r.generation.Number, number+1)
-		if r.previous, err = r.directory.readGeneration(number); err == nil {
+		if r.previous, err = r.directory.readGeneration(number); isReduced(r.previous) {
+			r.previous = nil // It lacks the other groups, which would then be neither compared nor kept.
+			continue
+		} else if err == nil {
 			break
 		} else if errors.Is(err, errNewerFormat) || errors.Is(err, errUnreadableManifest) || number == format1Generation {
 			return err
