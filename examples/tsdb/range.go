@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -191,7 +192,7 @@ func (r *keyRange) split(ctx context.Context, series string) error {
 	}
 	// If a child cannot be created, the range must stay writable.
 	for index := range 2 {
-		if _, err := openRange(ctx, r.client, formatChildName(r.group.Name(), index), "", ""); err != nil {
+		if err := r.prepareChild(ctx, index); err != nil {
 			return err
 		}
 	}
@@ -210,6 +211,34 @@ func (r *keyRange) split(ctx context.Context, series string) error {
 	}
 	_, err = r.waitForChildren(ctx)
 	return err
+}
+
+// prepareChild creates a child, or checks that the existing one belongs to this split. A restore or a recovery
+// can return r to a time before an earlier split. The snapshots of that split's children would replace r's later rows.
+func (r *keyRange) prepareChild(ctx context.Context, index int) error {
+	child, err := openRange(ctx, r.client, formatChildName(r.group.Name(), index), "", "")
+	if err != nil {
+		return err
+	}
+	status, err := child.group.GetStatus(ctx, client.ReadOptions{})
+	if err != nil || status.NextOffset == 0 && status.Epoch < splitEpoch {
+		return err
+	}
+	// r is read after the child, because a concurrent split may have finished meanwhile.
+	if isSplit, err := r.hasSplitRecord(ctx); err != nil || isSplit {
+		return err
+	}
+	return fmt.Errorf("range %s is left from an earlier split, of which its parent %s has no split record: restore a later backup of the parent, or delete the groups of its descendants",
+		child.group.Name(), r.group.Name())
+}
+
+func (r *keyRange) hasSplitRecord(ctx context.Context) (bool, error) {
+	status, err := r.group.GetStatus(ctx, client.ReadOptions{})
+	if err != nil || status.NextOffset == status.FirstOffset {
+		return false, err
+	}
+	record, err := r.group.ReadRecord(ctx, status.NextOffset-1, io.Discard, client.ReadOptions{})
+	return string(record.GetMetadata()) == splitRecord, err
 }
 
 // isSplitError reports whether an append must go to the range's children

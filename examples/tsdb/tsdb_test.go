@@ -404,3 +404,49 @@ func TestStoreOfAnEarlierReleaseBelongsToTheDatabaseOfItsRanges(t *testing.T) {
 	require.ErrorContains(t, s.bindDatabase("production"), "another database")
 	require.NoError(t, s.bindDatabase("staging"))
 }
+
+// A backup copies each group at another time, so it can hold a parent from before the end of its split and children from after it.
+func TestSplitAdoptsUsedChildrenOnlyAfterItsSplitRecord(t *testing.T) {
+	h := newHarness(t, devcluster.Config{})
+	c := devtest.NewClient(t, client.Config{Addresses: h.cluster.Addresses()})
+	for stepCount, database := range []string{"writable", "fenced", "recorded"} {
+		root, err := openRange(h.ctx, c, database, "", "")
+		require.NoError(t, err)
+		require.NoError(t, root.write(h.ctx, []point{{"mem", 1, 1}}))
+		child, err := openRange(h.ctx, c, database+".1", "mem", "")
+		require.NoError(t, err)
+		require.NoError(t, child.write(h.ctx, []point{{"mem", 1, 10}}))
+		if stepCount > 0 {
+			_, err = root.group.Fence(h.ctx, splitEpoch)
+			require.NoError(t, err)
+		}
+		expectedSum := int64(1)
+		if stepCount > 1 {
+			_, err = root.group.Append(h.ctx, []byte("mem"), client.WithMetadata([]byte(splitRecord)), client.WithEpoch(splitEpoch), client.WithKey(splitRecord))
+			require.NoError(t, err)
+			expectedSum += 10
+		} else {
+			require.ErrorContains(t, root.split(h.ctx, "mem"), "has no split record", database)
+			require.NoError(t, child.group.Delete(h.ctx, true))
+		}
+		require.NoError(t, root.split(h.ctx, "mem"))
+		h.globalArgs, h.expected = []string{"--database", database}, map[point]int64{{Series: "mem", Time: 1}: expectedSum}
+		h.checkQuery(h.startReplica(database))
+	}
+}
+
+func TestQueryRejectsInvalidParameters(t *testing.T) {
+	h := newHarness(t, devcluster.Config{})
+	replica := h.startReplica("a")
+	for query, expectedStatus := range map[string]int{
+		"series=cpu%3Ba": http.StatusOK, "series=cpu;a": http.StatusBadRequest, "series=100%": http.StatusBadRequest,
+		"series=cpu&a": http.StatusBadRequest, "series=a&series=b": http.StatusBadRequest, "series=": http.StatusBadRequest,
+	} {
+		request, err := http.NewRequestWithContext(h.ctx, http.MethodGet, replica.queryURL+"?"+query, nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expectedStatus, response.StatusCode, query)
+	}
+}
