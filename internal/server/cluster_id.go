@@ -54,13 +54,50 @@ func (s *server) checkRPCCluster(ctx context.Context, method string) error {
 // guardHTTPCluster names this node's cluster in every response, and refuses a request for another.
 func (s *server) guardHTTPCluster(next http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if current := s.instance.Load(); current != nil && current.node.ClusterID() != 0 {
-			w.Header().Set(api.ClusterIDKey, api.FormatID(current.node.ClusterID()))
+		if !s.setClusterIDHeader(w) {
+			w = &clusterIDWriter{ResponseWriter: w, server: s}
 		}
-		if err := s.checkCluster(slices.Concat(r.Header.Values(api.ClusterIDKey), r.URL.Query()[clusterIDParameter])); err != nil {
+		query, err := parseQuery(r)
+		if err == nil {
+			err = s.checkCluster(slices.Concat(r.Header.Values(api.ClusterIDKey), query[clusterIDParameter]))
+		}
+		if err != nil {
 			s.guardRequests(func(http.ResponseWriter, *http.Request) error { return err })(w, r)
 			return
 		}
 		next.ServeHTTP(w, r)
 	}
 }
+
+// setClusterIDHeader returns false if the store is not open or has not joined a cluster.
+func (s *server) setClusterIDHeader(w http.ResponseWriter) bool {
+	current := s.instance.Load()
+	if current == nil || current.node.ClusterID() == 0 {
+		return false
+	}
+	w.Header().Set(api.ClusterIDKey, api.FormatID(current.node.ClusterID()))
+	return true
+}
+
+// clusterIDWriter sets the header as late as possible, for a request that arrived before the node knew its cluster.
+type clusterIDWriter struct {
+	http.ResponseWriter
+	server *server
+}
+
+func (w *clusterIDWriter) WriteHeader(statusCode int) {
+	w.server.setClusterIDHeader(w)
+	w.ResponseWriter.WriteHeader(statusCode)
+}
+
+func (w *clusterIDWriter) Write(data []byte) (int, error) {
+	w.server.setClusterIDHeader(w)
+	return w.ResponseWriter.Write(data)
+}
+
+func (w *clusterIDWriter) FlushError() error {
+	w.server.setClusterIDHeader(w)
+	return http.NewResponseController(w.ResponseWriter).Flush()
+}
+
+func (w *clusterIDWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -35,10 +35,19 @@ type call struct {
 	parseError error
 }
 
-func newCall(current *instance, w http.ResponseWriter, r *http.Request) (*call, error) {
+// parseQuery refuses a malformed parameter, which URL.Query would drop.
+func parseQuery(r *http.Request) (url.Values, error) {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid query string: %v", err)
+	}
+	return query, nil
+}
+
+func newCall(current *instance, w http.ResponseWriter, r *http.Request) (*call, error) {
+	query, err := parseQuery(r)
+	if err != nil {
+		return nil, err
 	}
 	c := &call{instance: current, writer: w, request: r, caller: getSession(r.Context()), group: r.PathValue("name"), unparsed: query}
 	c.hopCount = c.parseUint(hopParameter)

@@ -33,3 +33,11 @@ func TestEmptyBooleanIsAnError(t *testing.T) {
 	c.send("POST", follower, "/v1/groups/g/truncate?before=1&force=", nil).requireRefusal(http.StatusBadRequest, "invalid_argument")
 	require.EqualValues(t, 1, c.send("POST", follower, "/v1/groups/g/truncate?before=1&force", nil).requireJSON(http.StatusOK)["first_offset"])
 }
+
+func TestEveryRouteRejectsAMalformedQuery(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, Config{})
+	for _, path := range []string{"/?group=a;b", "/readyz?cluster_id=0000000000000001;a", "/metrics?cluster_id=%", "/v1/groups?prefix=a;b"} {
+		c.send("GET", c.addresses[0], path, nil).requireRefusal(http.StatusBadRequest, "invalid_argument")
+	}
+}
