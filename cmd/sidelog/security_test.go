@@ -191,3 +191,12 @@ func TestFollowSurvivesOrFailsWhenTheAuthorityIsReplaced(t *testing.T) {
 	require.Equal(t, "second", readLine(t, output))
 	require.Contains(t, forgottenLog(), "unknown authority")
 }
+
+func TestRevocationOfOwnCertificateReportsItsEffect(t *testing.T) {
+	t.Parallel()
+	c := startSecuredCluster(t, map[string]string{"own": "admin"})
+	c.shell.requireFailure("has taken effect", c.withCertificate("own", "cert", "revoke", filepath.Join(c.certDirectory, "client.own.crt"))...)
+	require.Contains(t, c.runAsAdmin("cert", "list-revoked"), "own")
+	c.runAsAdmin("cert", "revoke", filepath.Join(c.certDirectory, "client.own.crt"))
+	c.shell.requireFailure(`"own" with serial \w+ is revoked`, c.withCertificate("own", "cert", "revoke", "--serial", "abc")...)
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -34,6 +35,10 @@ func newRevokeCommand(options *globalOptions) *cobra.Command {
 			}
 			return options.runClient(command, func(ctx context.Context, s *session) error {
 				list, err := s.client.RevokeCertificate(ctx, certificate)
+				// The revocation closes the caller's connections, and the retry is refused.
+				if security.IsRevocationError(err, certificate.Serial) {
+					return fmt.Errorf("the revocation of serial %s has taken effect; it is this command's own certificate, so repeat the command with another to confirm that every node has applied it", certificate.Serial)
+				}
 				if err != nil {
 					return err
 				}

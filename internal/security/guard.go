@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 	"weak"
@@ -76,7 +78,15 @@ func (g *ConnectionGuard) checkRevocationLocked(identity *Identity) error {
 	if identity.IsNode() {
 		code = api.Code_CODE_UNAVAILABLE // A client whose request was being forwarded can try another node.
 	}
-	return api.Refusedf(code, "certificate %q with serial %s is revoked", identity.Name, identity.Serial)
+	return api.Refusedf(code, "certificate %q"+revocationSuffixFormat, identity.Name, identity.Serial)
+}
+
+// revocationSuffixFormat ends the refusal of a revoked certificate in every release.
+const revocationSuffixFormat = " with serial %s is revoked"
+
+// IsRevocationError reports whether err refuses a client because its certificate with serial is revoked.
+func IsRevocationError(err error, serial string) bool {
+	return api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED && strings.HasSuffix(api.AsError(err).Message, fmt.Sprintf(revocationSuffixFormat, serial))
 }
 
 func (g *ConnectionGuard) forgetConnection(pointer weak.Pointer[tls.Conn]) {
