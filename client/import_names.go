@@ -119,12 +119,16 @@ func hasCopy(sameName []*plannedFile, digest []byte, copyIndex uint32) bool {
 	})
 }
 
+// hasOmittedRecord reports whether the record that the file's check has found is one of its OtherOffsets.
+func (f *plannedFile) hasOmittedRecord() bool {
+	offset := f.check.Result.GetOffset()
+	return slices.ContainsFunc(f.OtherOffsets, func(other OffsetRange) bool { return other.First <= offset && offset <= other.Last })
+}
+
 // skipTakenCopies gives each file whose copy index belongs to one of its OtherOffsets the next one, and reports whether there was any.
 func skipTakenCopies(files []*plannedFile) bool {
 	taken := selectFiles(files, func(f *plannedFile) bool {
-		offset := f.check.Result.GetOffset()
-		return f.Copy != nil && f.check.State == api.ImportCheck_STATE_OTHER_SOURCE && f.check.SavedAs.GetCopy() == f.identity.Copy &&
-			slices.ContainsFunc(f.OtherOffsets, func(other OffsetRange) bool { return other.First <= offset && offset <= other.Last })
+		return f.Copy != nil && f.check.State == api.ImportCheck_STATE_OTHER_SOURCE && f.check.SavedAs.GetCopy() == f.identity.Copy && f.hasOmittedRecord()
 	})
 	for _, file := range taken {
 		file.Copy = new(file.identity.Copy + 1)

@@ -288,14 +288,15 @@ func (g *groupPlan) queryCopies(ctx context.Context, files []*plannedFile) error
 }
 
 // removeListedAliases removes, from each file with an ID, the aliases that name listed files
-// without one. It keeps an alias that finds a record of none of those files.
+// without one, or files at its OtherOffsets. It keeps an alias that finds a record of none of those files.
 func (g *groupPlan) removeListedAliases(ctx context.Context, files []*plannedFile) error {
 	names := groupByName(slices.DeleteFunc(slices.Clone(files), func(f *plannedFile) bool { return f.ID != "" }))
 	hasListedRecord := func(f *plannedFile) bool {
 		saved := f.check.SavedAs
 		return f.ID != "" && f.check.State == api.ImportCheck_STATE_OTHER_SOURCE && !f.wasMovedFrom(f.check) &&
-			hasCopy(names[string(saved.GetName())], f.result.Digest, saved.GetCopy())
+			(hasCopy(names[string(saved.GetName())], f.result.Digest, saved.GetCopy()) || saved != nil && f.hasOmittedRecord())
 	}
+	takenNames, needsRepetition := make(map[*plannedFile][]string), false
 	// A record from before cluster version 2 has no name to compare.
 	outdated := selectFiles(files, func(f *plannedFile) bool {
 		return hasListedRecord(f) || f.ID != "" && f.check.State == api.ImportCheck_STATE_OTHER_SOURCE && f.check.SavedAs == nil
@@ -304,6 +305,7 @@ func (g *groupPlan) removeListedAliases(ctx context.Context, files []*plannedFil
 		pending = selectFiles(pending, func(f *plannedFile) bool { return hasListedRecord(f) && f.check.SavedAs.GetCopy() >= f.identity.Copy })
 		for _, file := range pending {
 			saved := file.check.SavedAs
+			takenNames[file] = append(takenNames[file], string(saved.GetName()))
 			for file.identity.Copy = saved.GetCopy() + 1; hasCopy(names[string(saved.GetName())], file.result.Digest, file.identity.Copy); {
 				file.identity.Copy++
 			}
@@ -319,10 +321,19 @@ func (g *groupPlan) removeListedAliases(ctx context.Context, files []*plannedFil
 		keepsRecord := file.check.GetSavedAs() != nil && !hasListedRecord(file)
 		file.identity.Copy = file.getMinCopy()
 		file.removeAliases(func(alias string) bool {
-			return names[alias] != nil && (!keepsRecord || alias != string(file.check.SavedAs.Name))
+			if keepsRecord && alias == string(file.check.SavedAs.Name) {
+				return false
+			}
+			isTaken := names[alias] != nil || slices.Contains(takenNames[file], alias)
+			needsRepetition = needsRepetition || isTaken && len(file.OtherOffsets) > 0
+			return isTaken
 		})
 	}
-	return g.query(ctx, selectFiles(outdated, func(f *plannedFile) bool { return f.check.SavedAs == nil || hasListedRecord(f) }))
+	err := g.query(ctx, selectFiles(outdated, func(f *plannedFile) bool { return f.check.SavedAs == nil || hasListedRecord(f) }))
+	if err != nil || !needsRepetition {
+		return err
+	}
+	return g.removeListedAliases(ctx, files) // A remaining alias may have found another of the OtherOffsets.
 }
 
 func (g *groupPlan) hashesAll() bool { return g.options.HashAll || g.options.SkipAmbiguous }

@@ -34,10 +34,11 @@ const (
 // One goroutine owns the scheduler and every groupRun. Checks and files report to it through events.
 type importScheduler struct {
 	*ImportPlan
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	isDryRun bool
-	events   chan func()
+	// ctx ends with callerContext, after ImportOptions.Timeout without progress, and when the client is closed.
+	ctx, callerContext context.Context
+	cancel             context.CancelCauseFunc
+	isDryRun           bool
+	events             chan func()
 
 	runs []*groupRun
 	// A group is in at most one of toCheck and waiting. Those in ready may have a file to start.
@@ -56,12 +57,13 @@ type importScheduler struct {
 // runImport checks the groups that are not checked yet and, unless isDryRun, sends the missing files.
 func runImport(ctx context.Context, plan *ImportPlan, isDryRun bool) {
 	s := &importScheduler{
-		ImportPlan: plan, isDryRun: isDryRun, events: make(chan func(), maxGroupChecks), unfinishedCount: len(plan.groups),
+		ImportPlan: plan, callerContext: ctx, isDryRun: isDryRun, events: make(chan func(), maxGroupChecks), unfinishedCount: len(plan.groups),
 		isHeld: plan.options.FailedCheckScope == BlockImport && !isDryRun,
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	defer s.cancel(nil)
-	lookupContext, cancelLookup := context.WithTimeout(ctx, plan.options.Timeout)
+	defer context.AfterFunc(plan.client.lifetime, func() { s.cancel(ErrClosed) })()
+	lookupContext, cancelLookup := context.WithTimeout(s.ctx, plan.options.Timeout)
 	plan.lookUpGroups(lookupContext)
 	cancelLookup()
 	s.initializeSlots()
@@ -131,7 +133,7 @@ func (s *importScheduler) startChecks() {
 		}
 		s.checkingCount++
 		g.isChecking, g.queryRefusal = true, s.stalls.checkGroup(g.group, true)
-		timeoutCount := g.queryTimeoutCount
+		timeoutCount, startTime := g.queryTimeoutCount, time.Now()
 		go func() {
 			var err error
 			if g.checkCount > 0 {
@@ -144,6 +146,7 @@ func (s *importScheduler) startChecks() {
 				if g.queryTimeoutCount > timeoutCount && g.group != nil {
 					s.stalls.recordCheckTimeout(g.group)
 				}
+				g.hasStoreTimeout = errors.Is(err, ErrStoreUnavailable) && time.Since(startTime) > electionTime
 				s.finishCheck(g, err)
 			}
 		}()
@@ -192,9 +195,9 @@ func (s *importScheduler) releaseHold() {
 	}
 }
 
-// mayBeElecting is false after a query has timed out, which takes as long as electionTime.
+// mayBeElecting is false after a query or an object store has timed out, which takes as long as electionTime.
 func (g *groupRun) mayBeElecting() bool {
-	return g.queryTimeoutCount == 0 && g.outage.mayBeElection(g.group)
+	return g.queryTimeoutCount == 0 && !g.hasStoreTimeout && g.outage.mayBeElection(g.group)
 }
 
 func (s *importScheduler) startFiles() {
@@ -265,11 +268,14 @@ func (s *importScheduler) advanceGroup(g *groupRun) {
 
 // newStopError names what the group was waiting for when the import ended.
 func (s *importScheduler) newStopError(g *groupRun) error {
-	if g.outage.cause == nil {
+	if g.outage.cause == nil || s.client.isClosed() {
 		return s.client.checkContext(s.ctx, nil)
 	}
 	cause := g.outage.describe(g.group)
 	failure := api.Refusedf(cause.Code, "%s; gave up after %v", cause.Message, time.Since(g.outage.startTime).Round(100*time.Millisecond))
+	if s.callerContext.Err() != nil {
+		failure.Code = api.Code_CODE_TIMEOUT
+	}
 	return &localError{failure, errors.Join(s.ctx.Err(), context.Cause(s.ctx))}
 }
 

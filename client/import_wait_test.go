@@ -19,6 +19,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestUnattendedImport(t *testing.T) {
@@ -29,6 +30,10 @@ func TestUnattendedImport(t *testing.T) {
 	f.run("UncheckedGroup", testRetryOfUncheckedGroupFindsConflict)
 	f.run("UnansweredCheck", testUnansweredCheckDelaysNoOtherGroup)
 	f.run("StalledSource", testStalledSourceDelaysNoOtherGroup)
+	f.run("EndOfContext", testImportReportsEndOfContextDuringOutage)
+	f.run("Close", testCloseEndsImport)
+	f.run("InspectionTimeout", testImportWaitsForOneInspectionTimeout)
+	f.run("UnansweredInspection", testUnansweredInspectionDelaysNoOtherGroup)
 	f.run("Rate", testImportRate)
 	f.run("MaxBytes", testImportWaitsForConsumer)
 	f.run("FullDisk", testImportWaitsForDiskSpace)
@@ -227,4 +232,72 @@ func testImportWaitsForConsumer(t *testing.T, f *fixture) {
 
 func testImportWaitsForDiskSpace(_ *testing.T, f *fixture) {
 	importWhileTruncating(f, f.createGroup(), api.Code_CODE_DISK_FULL, 10, 16<<20)
+}
+
+// unavailableStore fails each inspection after onStat has returned.
+type unavailableStore struct {
+	client.ObjectStore
+	onStat func(context.Context)
+}
+
+func (s unavailableStore) Stat(ctx context.Context, _ string) (client.ObjectInfo, error) {
+	s.onStat(ctx)
+	return client.ObjectInfo{}, client.ErrStoreUnavailable
+}
+
+func makeUnavailableObject(group *client.Group, onStat func(context.Context)) client.ImportFile {
+	return client.ImportFile{GroupName: group.Name(), Path: "test://part", Store: unavailableStore{onStat: onStat}}
+}
+
+func testImportReportsEndOfContextDuringOutage(t *testing.T, f *fixture) {
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	var statCount atomic.Int64
+	object := makeUnavailableObject(f.createGroup(), func(context.Context) {
+		if statCount.Add(1) == 2 {
+			cancel()
+		}
+	})
+	_, err := f.client.Import(ctx, []client.ImportFile{object}, client.ImportOptions{})
+	requireRefused(t, err, api.Code_CODE_TIMEOUT)
+	require.ErrorContains(t, err, client.ErrStoreUnavailable.Error())
+}
+
+func testCloseEndsImport(t *testing.T, f *fixture) {
+	importer := f.newClient(client.Config{})
+	var statCount atomic.Int64
+	object := makeUnavailableObject(f.createGroup(), func(ctx context.Context) {
+		if statCount.Add(1) == 2 {
+			assert.NoError(t, importer.Close())
+			assert.Eventually(t, func() bool { return ctx.Err() != nil }, 10*time.Second, time.Millisecond, "Close must cancel the inspection")
+		}
+	})
+	_, err := importer.Import(f.ctx, []client.ImportFile{object}, client.ImportOptions{})
+	require.ErrorIs(t, err, client.ErrClosed)
+}
+
+// importBesideUnavailableObject returns the error of a local file whose import also has an object of another group.
+func importBesideUnavailableObject(f *fixture, timeout time.Duration, onStat func(context.Context)) error {
+	groups := f.createGroups(2)
+	ctx, cancel := context.WithTimeout(f.ctx, timeout)
+	defer cancel()
+	results, _ := f.client.Import(ctx, []client.ImportFile{makeImportFile(groups[0], "local", "A"), makeUnavailableObject(groups[1], onStat)},
+		client.ImportOptions{FailedCheckScope: client.BlockImport, OnDone: func(int, client.ImportResult) { cancel() }})
+	return results[0].Err
+}
+
+func testImportWaitsForOneInspectionTimeout(t *testing.T, f *fixture) {
+	var statCount atomic.Int64
+	require.NoError(t, importBesideUnavailableObject(f, 30*time.Second, func(ctx context.Context) {
+		if statCount.Add(1) == 1 {
+			time.Sleep(3100 * time.Millisecond) // This exceeds electionTime.
+		} else {
+			<-ctx.Done()
+		}
+	}))
+}
+
+func testUnansweredInspectionDelaysNoOtherGroup(t *testing.T, f *fixture) {
+	violation := importBesideUnavailableObject(f, 5*time.Second, func(ctx context.Context) { <-ctx.Done() })
+	knownbug.ExpectFailure(t, "An object store that does not answer delays an import's other groups", violation)
 }

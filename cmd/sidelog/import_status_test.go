@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -167,5 +168,45 @@ func testImportStatusComparesObject(f importFixture) {
 	f.requireStates("conflict", "manifest.csv", url+"=X")
 	f.environment = append(slices.Clone(f.environment), "AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=")
 	f.requireStates("unknown", "manifest.csv", url+"=A")
+	f.requireStates("0", "manifest.csv", url)
+}
+
+func testImportStatusOfFileListedTwice(f importFixture) {
+	f.writeFiles("in/a=A", "in/b=B")
+	rows := []string{"in/a x", "in", "in/b y"}
+	f.requireManifestImport("AB", rows...)
+	f.requireStates("0 0 1 1", "manifest.csv", rows...)
+
+	// Two IDs are two files, also with a row without an ID between them.
+	f.writeFiles("c=C")
+	f.requireManifestImport("ABC", "c")
+	f.requireStates("2 2 unknown", "manifest.csv", "c v", "c", "c w")
+}
+
+func testImportStatusOfChangedObject(f importFixture) {
+	const url = "s3://night/in/p"
+	var letter atomic.Value
+	letter.Store("A")
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		content := letter.Load().(string)
+		if content == "" {
+			writer.WriteHeader(http.StatusNotFound)
+			return
+		}
+		writer.Header().Set("ETag", `"`+content+`"`)
+		http.ServeContent(writer, request, "", time.Time{}, strings.NewReader(strings.Repeat(content, f.sizeBytes)))
+	}))
+	f.t.Cleanup(server.Close)
+	f.environment = buildS3Environment(server.URL)
+	f.requireManifestImport("A", url)
+	f.requireStates("0", "manifest.csv", url)
+	letter.Store("B")
+	f.requireFailure(`incomplete`, append([]string{"import-status", "--wait", "--timeout=2s"}, f.writeManifest("manifest.csv", url)...)...)
+	f.requireStates("conflict", "manifest.csv", url)
+	f.requireStates("conflict missing", "manifest.csv", url, "absent")
+	waiter, _ := f.startWaiter(url)
+	letter.Store("A")
+	require.NoError(f.t, waitForExit(f.t, waiter))
+	letter.Store("")
 	f.requireStates("0", "manifest.csv", url)
 }

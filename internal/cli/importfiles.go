@@ -31,7 +31,7 @@ type importFile struct {
 	info fs.FileInfo
 	// listedBytes is the size from info, or from the listing of a prefix.
 	listedBytes int64
-	// objectVersion is the sourceid.HashETag of an object below a listed prefix.
+	// objectVersion is the sourceid.HashETag of an object below a listed prefix, or one that import-status has inspected.
 	objectVersion uint64
 	// err is why the file cannot be imported, if that is known without the cluster.
 	err error

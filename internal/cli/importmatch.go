@@ -160,12 +160,15 @@ func (m *fileMatcher) filterMovedFile(file *importFile, record *pb.KeyRecord) *p
 	return record
 }
 
-// claimRecord returns nil if record is nil or stands for another file.
+// claimRecord returns nil if record is nil or stands for another file. Two listings of one source are one file, unless they have two IDs.
 func (m *fileMatcher) claimRecord(file *importFile, record *pb.KeyRecord) *pb.KeyRecord {
-	if owner := m.owners[record]; record == nil || owner != nil && (owner.resolveSource() != file.resolveSource() || owner.id != file.id) {
+	owner := m.owners[record]
+	if record == nil || owner != nil && (owner.resolveSource() != file.resolveSource() || owner.id != "" && file.id != "" && owner.id != file.id) {
 		return nil
 	}
-	m.owners[record] = file
+	if owner == nil || file.id != "" {
+		m.owners[record] = file
+	}
 	return record
 }
 

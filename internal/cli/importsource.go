@@ -7,10 +7,12 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/s3source"
 	"github.com/milvale/sidelog/internal/sourceid"
@@ -29,7 +31,7 @@ type sourceDigests struct {
 	sizeBytes      int64
 }
 
-// getSourceVersion returns 0 unless the file is a local one that exists, or an object below a listed prefix.
+// getSourceVersion returns 0 unless the file is a local one that exists, or an object that was listed or inspected.
 func (f *importFile) getSourceVersion() uint64 {
 	if info, err := os.Stat(f.path); err == nil && info.Mode().IsRegular() {
 		id, _ := sourceid.IdentifyFile(f.path) // The version of a file that is gone by now is 0.
@@ -53,7 +55,9 @@ func (c *importStatusCommand) compareSource(ctx context.Context, g *jobGroup, fi
 	if needsSource && key.version == 0 {
 		err := fs.ErrNotExist
 		if s3source.IsURL(file.path) {
-			key.version, err = c.getObjectVersion(ctx, file.path)
+			var info client.ObjectInfo
+			info, err = c.inspectObject(ctx, file.path)
+			key.version = sourceid.HashETag(info.Version)
 		}
 		if err != nil {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the record at offset %d was saved without the manifest's size or SHA-256; 'import --dry-run' compares it with the source: %v",
@@ -92,13 +96,43 @@ func (c *importStatusCommand) loadObjectStore(ctx context.Context) (*s3source.St
 	return c.objects, c.objectsError
 }
 
-func (c *importStatusCommand) getObjectVersion(ctx context.Context, url string) (uint64, error) {
+func (c *importStatusCommand) inspectObject(ctx context.Context, url string) (client.ObjectInfo, error) {
 	objects, err := c.loadObjectStore(ctx)
 	if err != nil {
-		return 0, err
+		return client.ObjectInfo{}, err
 	}
-	info, err := objects.Stat(ctx, url)
-	return sourceid.HashETag(info.Version), err
+	return objects.Stat(ctx, url)
+}
+
+// inspectObjects sets the version and size of each saved object that has its own row and no SHA-256. It requests
+// them once, and again if refreshesAll. An object that this machine cannot inspect is not compared, like such a local file.
+func (c *importStatusCommand) inspectObjects(ctx context.Context, g *jobGroup, refreshesAll bool) {
+	if g.objectInfos == nil {
+		g.objectInfos = &sync.Map{}
+	}
+	var inspections sync.WaitGroup
+	for index, file := range g.files {
+		if !g.results[index].Duplicate || !s3source.IsURL(file.path) || file.sha256 != nil || file.objectVersion != 0 || file.listedBytes != 0 {
+			continue
+		}
+		c.inspectionSlots <- struct{}{}
+		inspections.Go(func() {
+			defer func() { <-c.inspectionSlots }()
+			cached, isCached := g.objectInfos.LoadOrStore(file.path, client.ObjectInfo{})
+			info := cached.(client.ObjectInfo)
+			if !isCached {
+				defer c.watchdog.suspend()() // A repeated request is no progress.
+			}
+			if !isCached || refreshesAll {
+				if current, err := c.inspectObject(ctx, file.path); err == nil {
+					info = current
+					g.objectInfos.Store(file.path, info)
+				}
+			}
+			file.objectVersion, file.listedBytes = sourceid.HashETag(info.Version), info.SizeBytes
+		})
+	}
+	inspections.Wait()
 }
 
 func newManifestConflictError(record *pb.KeyRecord) error {

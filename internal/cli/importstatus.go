@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	maxGroupScans = 256
+	maxGroupScans        = 256
+	maxObjectInspections = 128
 	// scanStepTimeout bounds each request of a scan, so that one group cannot hold up the report.
 	scanStepTimeout = 10 * time.Second
 	// --wait pauses for minScanInterval, and for scanIntervalPerGroup for each incomplete group.
@@ -45,10 +46,12 @@ type importStatusCommand struct {
 	// objectsMutex guards objects and objectsError during a scan.
 	objectsMutex sync.Mutex
 	objectsError error
+	// inspectionSlots has the capacity maxObjectInspections.
+	inspectionSlots chan struct{}
 }
 
 func newImportStatusCommand(options *globalOptions) *cobra.Command {
-	c := &importStatusCommand{fileLister: fileLister{isListingOnly: true}}
+	c := &importStatusCommand{fileLister: fileLister{isListingOnly: true}, inspectionSlots: make(chan struct{}, maxObjectInspections)}
 	command := &cobra.Command{
 		Use:   "import-status --job-id ID [--manifest FILE [--wait]]",
 		Short: "Show how much of an import job is saved, or wait until all of it is",
@@ -205,7 +208,7 @@ func (c *importStatusCommand) scanGroups(ctx context.Context, isFirst, scansAll 
 					g.err = err
 				}
 			}
-			if c.updateResults(ctx, g); isFirst || len(g.records) > recordCount {
+			if c.updateResults(ctx, g, isScanned); isFirst || len(g.records) > recordCount {
 				c.watchdog.reportProgress()
 			}
 			return nil
@@ -240,6 +243,8 @@ type jobGroup struct {
 	locations map[uint64]*pb.KeyRecord
 	// digests holds those of the sources that were read.
 	digests map[sourceKey]*sourceDigests
+	// objectInfos maps the URL of each inspected object to its client.ObjectInfo.
+	objectInfos *sync.Map
 
 	// results has one element for each of files. err is that of the latest scan.
 	results    []client.ImportResult
@@ -306,7 +311,7 @@ func (g *jobGroup) addRecord(record *pb.KeyRecord) {
 }
 
 // updateResults follows a scan. Without a manifest, the saved files become the group's files.
-func (c *importStatusCommand) updateResults(ctx context.Context, g *jobGroup) {
+func (c *importStatusCommand) updateResults(ctx context.Context, g *jobGroup, isScanned bool) {
 	if g.files == nil {
 		for _, record := range g.records {
 			file := newSavedFile(g.name, record.ImportFile, g.addedIDs.getID(record))
@@ -316,6 +321,7 @@ func (c *importStatusCommand) updateResults(ctx context.Context, g *jobGroup) {
 	}
 	matches, results := matchFiles(g.files, g.records, g.addedIDs, g.locations)
 	g.results, g.isComplete = results, true
+	c.inspectObjects(ctx, g, isScanned && !slices.ContainsFunc(results, func(result client.ImportResult) bool { return !result.Duplicate }))
 	for index := range results {
 		result := &results[index]
 		if result.Duplicate {

@@ -21,6 +21,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/s3source"
 )
 
 const (
@@ -151,7 +152,7 @@ func (m *manifest) parseRow(entry *importEntry, row map[string]string) error {
 	entry.relativePath = cmp.Or(row["relative_path"], entry.relativePath)
 	if entry.id = row["id"]; row["directory"] != "" {
 		entry.directory = m.resolvePath(row["directory"])
-		if name, err := filepath.Rel(entry.directory, entry.path); err != nil || !filepath.IsLocal(name) {
+		if !isBelowDirectory(entry.path, entry.directory) {
 			return fmt.Errorf("the path %.140q is not below the directory %.140q", row["path"], row["directory"])
 		}
 	}
@@ -179,6 +180,12 @@ func (m *manifest) parseRow(entry *importEntry, row map[string]string) error {
 	}
 	return cmp.Or(entry.setGroup(row["group"]), api.ValidateJobID(m.jobID), parseColumn(row, "default_epoch", &entry.defaultEpoch),
 		parseColumn(row, "size", &entry.sizeBytes), parseColumn(row, "epoch", &entry.epoch), parseColumn(row, "copy", &entry.copyIndex))
+}
+
+// isBelowDirectory accepts each object of a prefix, because ".." has no meaning in a key.
+func isBelowDirectory(path, directory string) bool {
+	name, err := filepath.Rel(directory, path)
+	return err == nil && filepath.IsLocal(name) || s3source.IsURL(directory) && strings.HasPrefix(path, strings.TrimSuffix(directory, "/")+"/")
 }
 
 // parseColumn leaves value unchanged if the field is empty.
@@ -232,6 +239,10 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 			hasUncertainCopy := result.Copy != nil && result.Digest == nil
 			if file.sha256 != nil {
 				hasUncertainCopy = result.Copy != nil && (hasSavedWithoutSHA256[file.group] || file.savedOffsets != nil)
+			}
+			// Without a copy index, a file with an ID keeps the aliases that find the records of the saved files.
+			if file.id != "" && cmp.Or(result.Copy, file.copyIndex) == nil && !result.IsBlocked && !result.IsAmbiguous {
+				hasUncertainCopy = true
 			}
 			if results == nil || result.Err != nil {
 				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s,%s,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,

@@ -1,0 +1,7 @@
+# `import-status` called a changed object saved
+
+- **Found by** an independent model tester of clients and examples.
+- **Showed:** an S3 object with its own row and no `sha256` was `saved` after its bytes had changed.
+- **Cause:** only the listing of a prefix supplied an ETag.
+- **Fix:** the command inspects each such object when it is first found saved, and again whenever its group would be complete. An object that it cannot inspect is not compared, because the command must work without the sources. A repeated request does not restart `--timeout`.
+- **Test:** `TestImportJob/StatusOfNewObject`.
