@@ -1471,6 +1471,8 @@ type NodeStatus struct {
 	SideFileCount      uint64                 `protobuf:"varint,11,opt,name=side_file_count,json=sideFileCount,proto3" json:"side_file_count,omitempty"`
 	DiskUsedBytes      uint64                 `protobuf:"varint,12,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
 	DiskAvailableBytes uint64                 `protobuf:"varint,13,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	// The part of disk_available_bytes that imports may not use. It is 0 before cluster version 4.
+	DiskReservedBytes uint64 `protobuf:"varint,122,opt,name=disk_reserved_bytes,json=diskReservedBytes,proto3" json:"disk_reserved_bytes,omitempty"`
 	// "ok", "large-imports-refused" (a recent payload did not fit), "imports-refused", "writes-refused" or "exhausted".
 	Space           string `protobuf:"bytes,14,opt,name=space,proto3" json:"space,omitempty"`
 	UploadsInFlight uint64 `protobuf:"varint,15,opt,name=uploads_in_flight,json=uploadsInFlight,proto3" json:"uploads_in_flight,omitempty"`
@@ -1650,6 +1652,13 @@ func (x *NodeStatus) GetDiskUsedBytes() uint64 {
 func (x *NodeStatus) GetDiskAvailableBytes() uint64 {
 	if x != nil {
 		return x.DiskAvailableBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskReservedBytes() uint64 {
+	if x != nil {
+		return x.DiskReservedBytes
 	}
 	return 0
 }
@@ -2902,7 +2911,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"errorCount\x12,\n" +
 	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
 	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xec\r\n" +
+	"\x14GetNodeStatusRequest\"\x9c\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -2920,7 +2929,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\tsideBytes\x12&\n" +
 	"\x0fside_file_count\x18\v \x01(\x04R\rsideFileCount\x12&\n" +
 	"\x0fdisk_used_bytes\x18\f \x01(\x04R\rdiskUsedBytes\x120\n" +
-	"\x14disk_available_bytes\x18\r \x01(\x04R\x12diskAvailableBytes\x12\x14\n" +
+	"\x14disk_available_bytes\x18\r \x01(\x04R\x12diskAvailableBytes\x12.\n" +
+	"\x13disk_reserved_bytes\x18z \x01(\x04R\x11diskReservedBytes\x12\x14\n" +
 	"\x05space\x18\x0e \x01(\tR\x05space\x12*\n" +
 	"\x11uploads_in_flight\x18\x0f \x01(\x04R\x0fuploadsInFlight\x12%\n" +
 	"\x0eelection_count\x18\x10 \x01(\x04R\relectionCount\x12%\n" +

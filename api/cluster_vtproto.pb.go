@@ -496,6 +496,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.SideFileCount = m.SideFileCount
 	r.DiskUsedBytes = m.DiskUsedBytes
 	r.DiskAvailableBytes = m.DiskAvailableBytes
+	r.DiskReservedBytes = m.DiskReservedBytes
 	r.Space = m.Space
 	r.UploadsInFlight = m.UploadsInFlight
 	r.ElectionCount = m.ElectionCount
@@ -1622,6 +1623,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.DiskReservedBytes != that.DiskReservedBytes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3332,6 +3336,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskReservedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskReservedBytes))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.AwaitedAddresses) > 0 {
 		for iNdEx := len(m.AwaitedAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -5068,6 +5079,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DiskReservedBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskReservedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9327,6 +9341,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AwaitedAddresses = append(m.AwaitedAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReservedBytes", wireType)
+			}
+			m.DiskReservedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReservedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15275,6 +15308,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AwaitedAddresses = append(m.AwaitedAddresses, stringValue)
 			iNdEx = postIndex
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskReservedBytes", wireType)
+			}
+			m.DiskReservedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskReservedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

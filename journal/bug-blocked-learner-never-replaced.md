@@ -7,3 +7,5 @@
 - **Fix:** a group that lacks a voter replaces a learner that its leader has seen unreachable or stalled for 30 s. Such a copy releases the budget, and so does one whose live voters are all damaged.
 - **Rejected:** a timeout without progress, which would restart the copies that wait for bandwidth during a large repair.
 - **Tests:** `TestRepairReplacesALearnerThatItsLeaderCannotFill`, `TestBlockedCopyOfALargeGroupDelaysNoOtherGroup`.
+
+An independent model tester of this fix found that a learner over its quota stayed too. Its leader reports `PROBLEM_DISK_FULL`, which now counts as blocked.

@@ -5,3 +5,7 @@
 - **Cause:** the moves off a full store used only `Substitute`, which never lowers the zone spread.
 - **Fix:** for a store that refuses all payloads, the balancer then asks `ReplaceExcluding`, which lowers the spread if no store that would keep it has room. The replicas return with the space.
 - **Test:** `TestReplicasLeaveAZoneWhoseNodesAreFull`.
+
+An independent model tester of this fix found two regressions. Up to 16 groups left for one missing MiB, and they returned as soon as the node was below 80%, so a node with
+few inodes or a shared file system was refilled without end. Now one group leaves at a time, a return respects the reported reserve, and its wait doubles from a minute to an hour.
+Test: `TestFewReplicasLeaveAndReenterAZoneWithoutInodes`.

@@ -5,3 +5,6 @@
 - **Cause:** the meta group grew to five voters as soon as five stores were in service.
 - **Fix:** it keeps three voters while only those can survive the loss of a zone. It then survives one failed node instead of two.
 - **Test:** `TestMetaGroupGrowsOnlyIfItStillSurvivesAZone`.
+
+An independent model tester of this fix found a regression: with zones of 11, 1 and 1 nodes the load factor kept all three voters in one zone. The decision now obeys that factor.
+Test: `TestMetaGroupKeepsFiveVotersIfThreeWouldShareAZoneToo`.

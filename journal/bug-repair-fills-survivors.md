@@ -8,3 +8,15 @@
   The meta group, a recovered group and the replacement of a disk at its address ignore the limit, as before.
 - **Cost:** without room, groups stay under-replicated until space or a node is added.
 - **Tests:** `internal/placement/control/repair_space_test.go`.
+
+An independent model tester of this fix found four more cases:
+
+| Case | Cause | Fix |
+|---|---|---|
+| An equal replacement stayed empty (a regression) | Clients fill a node to 4 units, and the repair stopped at 5 | A node that joined after the failure may use the fifth |
+| A copy that had outgrown its target never started (a regression) | Nothing chose another target | It is replaced |
+| Nodes on a shared file system still filled | The controller derived the unit from the node's own part | Nodes report their reserve |
+| A second copy overfilled a node | A finished copy counted neither as pending nor as used until the next report | It counts until then |
+
+**Open:** the check before a decommissioning packs the largest groups first, and the repair goes by copyset. `TestAcceptedDecommissioningOfLargeGroupsEnds` is expected to fail.
+Applying the check's plan would ignore zones and copysets, and was not tried. Inodes are not counted either.

@@ -78,6 +78,7 @@ type Allocator struct {
 	// The replicas of one group in one zone, by group size: with the stores that are
 	// usable now, and with all stores in service.
 	zoneLimits, expectedZoneLimits [MaxReplicaCount + 1]int
+	survivesZoneLoss               [MaxReplicaCount + 1]bool
 	tieBreaker                     uint64
 }
 

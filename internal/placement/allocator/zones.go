@@ -37,6 +37,7 @@ func (a *Allocator) updateZoneLimits() {
 	current = slices.DeleteFunc(current, func(zone zoneSize) bool { return zone.usableCount == 0 })
 	for size := range a.zoneLimits {
 		a.zoneLimits[size], a.expectedZoneLimits[size] = computeZoneLimit(current, size), computeZoneLimit(complete, size)
+		a.survivesZoneLoss[size] = a.expectedZoneLimits[size] <= (size-1)/2
 		if minority := (size - 1) / 2; countSlots(complete, minority) >= size {
 			a.expectedZoneLimits[size] = min(a.expectedZoneLimits[size], minority)
 		}
@@ -120,7 +121,7 @@ func countInZone(members []*store, zone string) (count int) {
 	return count
 }
 
-// CanSurviveZoneLoss reports whether the stores in service let a group of replicaCount keep a majority without any one zone.
+// CanSurviveZoneLoss reports whether the stores in service and the load factors let a group of replicaCount keep a majority without any one zone.
 func (a *Allocator) CanSurviveZoneLoss(replicaCount int) bool {
-	return a.expectedZoneLimits[replicaCount] <= (replicaCount-1)/2
+	return a.survivesZoneLoss[replicaCount]
 }

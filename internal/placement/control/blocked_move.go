@@ -22,7 +22,7 @@ type blockedLearners struct {
 func (b *blockedLearners) observeLeader(leader *pb.ReplicaSummary, now time.Time) {
 	var storeIDs []uint64
 	for _, entry := range leader.Problems {
-		isBlocked := entry.Problem == pb.Problem_PROBLEM_UNREACHABLE || entry.Problem == pb.Problem_PROBLEM_DISK_STALLED
+		isBlocked := entry.Problem == pb.Problem_PROBLEM_UNREACHABLE || entry.Problem == pb.Problem_PROBLEM_DISK_STALLED || entry.Problem == pb.Problem_PROBLEM_DISK_FULL
 		if isBlocked && catalog.FindMember(leader.Group, entry.StoreId).GetLearner() {
 			storeIDs = append(storeIDs, entry.StoreId)
 		}

@@ -64,12 +64,12 @@ func TestMoveEndsAlthoughAVoterThatStaysBecomesFull(t *testing.T) {
 
 func TestRepairReplacesALearnerThatItsLeaderCannotFill(t *testing.T) {
 	t.Parallel()
-	s := newDiskSimulation(t, slices.Repeat([]uint64{62}, 6)...)
+	s := newDiskSimulation(t, slices.Repeat([]uint64{62}, 7)...)
 	group := s.groups[s.createGroups(1)[0]]
 	group.isCopyStuck = true
 	require.NoError(t, s.setState(s.nodesByID[listFollowers(group)[0]], api.NodeState_NODE_STATE_DECOMMISSIONING))
 	var blockedIDs []uint64
-	for _, problem := range []pb.Problem{pb.Problem_PROBLEM_UNREACHABLE, pb.Problem_PROBLEM_DISK_STALLED} {
+	for _, problem := range []pb.Problem{pb.Problem_PROBLEM_UNREACHABLE, pb.Problem_PROBLEM_DISK_STALLED, pb.Problem_PROBLEM_DISK_FULL} {
 		s.run(5 * time.Second)
 		learnerID := findLearner(group)
 		blockedIDs = append(blockedIDs, learnerID)

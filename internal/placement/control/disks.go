@@ -41,6 +41,17 @@ type diskState struct {
 	isLow bool
 	// fillingTime is when the store began to exceed its share of the bytes, or zero.
 	fillingTime time.Time
+	// zoneReturnTime is when replicas may return after they have left the store's zone. zoneReturnDelay was the last wait.
+	zoneReturnTime  time.Time
+	zoneReturnDelay time.Duration
+}
+
+// delayZoneReturn doubles the wait whenever the store is full again after it, because its reports omit limits such as inodes.
+func (d *diskState) delayZoneReturn(now time.Time) {
+	if !now.Before(d.zoneReturnTime) {
+		d.zoneReturnDelay = min(max(2*d.zoneReturnDelay, time.Minute), time.Hour)
+	}
+	d.zoneReturnTime = now.Add(d.zoneReturnDelay)
 }
 
 func (d diskState) isFilling() bool { return !d.fillingTime.IsZero() }
@@ -132,7 +143,8 @@ func (s *store) needsSpaceUrgently() bool {
 
 func (b balancer) FitsDisk(groupID, storeID uint64, improvesSpread bool) bool {
 	s, sizeBytes := b.stores[storeID], b.groups[groupID].sizeBytes
-	return s.hasRoomFor(sizeBytes) && (improvesSpread || s.getUtilization(sizeBytes) <= b.utilization+shareMargin)
+	return s.hasRoomFor(sizeBytes) && b.canCopy(b.groups[groupID], s, s.plannedBytes) && !b.now.Before(s.disk.zoneReturnTime) &&
+		(improvesSpread || s.getUtilization(sizeBytes) <= b.utilization+shareMargin)
 }
 
 // evacuateLeaders takes the leaderships from the stores that are low on space. An import
@@ -209,7 +221,7 @@ func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
 		}
 		searchCount++
 		target := b.allocator.Substitute(g.target, donor.record.Id, receiverIDs, donor.needsSpaceUrgently())
-		if target == nil && !donor.hasSpace() && len(receiverIDs) > 0 {
+		if target == nil && !donor.hasSpace() && donor.outgoingCount == 0 && len(receiverIDs) > 0 {
 			target = b.replaceInOtherZone(g, donor, receiverIDs)
 		}
 		if target == nil {
@@ -233,6 +245,7 @@ func (b balancer) replaceInOtherZone(g *group, donor *store, receiverIDs []uint6
 	}) {
 		return nil
 	}
+	donor.disk.delayZoneReturn(b.now)
 	return target
 }
 

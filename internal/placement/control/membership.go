@@ -71,7 +71,8 @@ func (c *Controller) needsReplacement(g *group, s *store) bool {
 	case hasVoter && c.isUnbalancedFullVoter(g, s):
 		return true
 	case s.live:
-		return !hasVoter && (!s.isAvailable() || s.lacksPayloadSpace() || (!s.isPreferred() && catalog.FindMember(g.config, s.record.Id) == nil))
+		return !hasVoter && (!s.isAvailable() || s.lacksPayloadSpace() || c.hasOutgrownTarget(g, s) ||
+			(!s.isPreferred() && catalog.FindMember(g.config, s.record.Id) == nil))
 	case hasVoter:
 		return c.isDead(s) || (c.now.Sub(s.lastReport) >= blockingVoterTimeout && !c.IsLivenessUnknown(s.record.Id) && g.lacksPayloadQuorum())
 	default:
@@ -281,6 +282,9 @@ func (g *group) releaseCopy() {
 	if s := g.copyTarget; s != nil {
 		s.copyCount--
 		s.copyBytes -= g.copyBytes
+		if catalog.IsVoter(g.config, s.record.Id) {
+			s.unreportedBytes += g.copyBytes
+		}
 		g.copyTarget = nil
 	}
 }

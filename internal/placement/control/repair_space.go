@@ -13,15 +13,28 @@ import (
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
-// getSpareBytes returns the space that further copies may take. It leaves one unit for imports.
-func (s *store) getSpareBytes() int64 {
+// getUnitBytes returns the unit of the store's space thresholds. Before cluster version 4 that is an estimate.
+func (s *store) getUnitBytes() int64 {
 	mainStoreBytes := max(0, int64(s.status.GetDiskUsedBytes())-int64(s.status.GetSideBytes()))
-	return int64(s.status.GetDiskAvailableBytes()) - 5*disk.ComputeUnitBytes(int64(s.getCapacityBytes()), mainStoreBytes)
+	return cmp.Or(int64(s.status.GetDiskReservedBytes())/4, disk.ComputeUnitBytes(int64(s.getCapacityBytes()), mainStoreBytes))
 }
 
-// canCopy reports whether s still accepts imports with a replica of sizeBytes, after other copies of pendingBytes.
-func (s *store) canCopy(sizeBytes, pendingBytes uint64) bool {
-	return sizeBytes == 0 || s.getCapacityBytes() == 0 || int64(sizeBytes+pendingBytes) <= s.getSpareBytes()
+// getSpareBytes returns the space that is left until the store refuses imports.
+func (s *store) getSpareBytes() int64 {
+	return int64(s.status.GetDiskAvailableBytes()) - int64(s.unreportedBytes) - 4*s.getUnitBytes()
+}
+
+// canCopy reports whether s keeps a unit for imports with a replica of g, after other copies of pendingBytes.
+// A node that was added after a member's failure may use that unit, so that it can take all that an equal disk held.
+func (c *Controller) canCopy(g *group, s *store, pendingBytes uint64) bool {
+	spareBytes := s.getSpareBytes()
+	if !slices.ContainsFunc(g.config.Members, func(member *pb.Member) bool {
+		former := c.getOrAddStore(member.StoreId)
+		return !former.live && former.lastReport.Before(s.joinTime)
+	}) {
+		spareBytes -= s.getUnitBytes()
+	}
+	return g.sizeBytes == 0 || s.getCapacityBytes() == 0 || int64(g.sizeBytes+pendingBytes) <= spareBytes
 }
 
 // ignoresSpace reports whether g is copied to storeID at any cost: it is the meta group, it has
@@ -34,12 +47,17 @@ func (c *Controller) ignoresSpace(g *group, storeID uint64) bool {
 // canAssign reports whether storeID has the space to be in the target of g.
 func (c *Controller) canAssign(g *group, storeID uint64) bool {
 	s := c.getOrAddStore(storeID)
-	return s.canCopy(g.sizeBytes, s.plannedBytes) || slices.Contains(g.target, storeID) || catalog.IsVoter(g.config, storeID) || c.ignoresSpace(g, storeID)
+	return c.canCopy(g, s, s.plannedBytes) || slices.Contains(g.target, storeID) || catalog.IsVoter(g.config, storeID) || c.ignoresSpace(g, storeID)
 }
 
 // canStartCopy checks the space again, because logs grow and take more of a disk than their size.
 func (c *Controller) canStartCopy(g *group, s *store) bool {
-	return g.copyTarget == s || s.canCopy(g.sizeBytes, s.copyBytes) || c.ignoresSpace(g, s.record.Id)
+	return g.copyTarget == s || c.canCopy(g, s, s.copyBytes) || c.ignoresSpace(g, s.record.Id)
+}
+
+// hasOutgrownTarget reports whether the copy of g to s has not started, and would not fit even by itself.
+func (c *Controller) hasOutgrownTarget(g *group, s *store) bool {
+	return catalog.FindMember(g.config, s.record.Id) == nil && g.copyTarget != s && !c.canCopy(g, s, 0) && !c.ignoresSpace(g, s.record.Id)
 }
 
 // listCopyTargets returns the stores of the target that have no voter yet.
@@ -77,7 +95,7 @@ func (c *Controller) checkRoomWithout(leaving *store) error {
 				emptiest = s
 			}
 		}
-		if emptiest != nil && !emptiest.canCopy(g.sizeBytes, emptiest.plannedBytes+addedBytes[emptiest]) {
+		if emptiest != nil && !c.canCopy(g, emptiest, emptiest.plannedBytes+addedBytes[emptiest]) {
 			return cmp.Or(c.checkAllLivenessKnown(), error(api.Refusedf(api.Code_CODE_CONFLICT,
 				"cannot decommission node %s: no other node has room left for the %d bytes of group %q; free space or add a node first",
 				leaving.record.Address, g.sizeBytes, g.config.Name)))

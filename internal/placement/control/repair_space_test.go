@@ -10,6 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // newFilledSimulation returns nodes of 8 GiB that are 70% full. They refuse imports from 87.5%.
@@ -104,4 +105,122 @@ func TestPlannedCopiesWaitIfTheirSpaceIsGone(t *testing.T) {
 	}
 	s.run(time.Minute)
 	require.Len(t, s.listLiveVoters(s.groups[groupIDs[0]]), 5)
+}
+
+// newThreeNodeSimulation returns nodes of 8 GiB, whose unit is about 256 MiB, with a group of each size.
+func newThreeNodeSimulation(t *testing.T, sizesMiB ...uint64) (*simulation, []uint64) {
+	t.Parallel()
+	s := newDiskSimulation(t, 8, 8, 8)
+	groupIDs := s.createGroups(len(sizesMiB))
+	for index, groupID := range groupIDs {
+		s.growGroup(groupID, sizesMiB[index]<<20)
+	}
+	s.run(3 * time.Second)
+	return s, groupIDs
+}
+
+func (s *simulation) addNodeOfSize(capacityMiB uint64) *simulatedNode {
+	added := s.addNode()
+	added.status.Zone, added.capacityBytes = "", capacityMiB<<20
+	return added
+}
+
+func TestEqualReplacementTakesAllOfANearlyFullNode(t *testing.T) {
+	s, groupIDs := newThreeNodeSimulation(t, 7000)
+	s.setUp(s.nodes[2], false)
+	s.run(time.Minute)
+	added := s.addNodeOfSize(8192)
+	s.run(3 * time.Second)
+	require.NoError(t, s.setState(s.nodes[2], api.NodeState_NODE_STATE_DECOMMISSIONING))
+	s.run(time.Minute)
+	require.Equal(t, groupIDs, added.listUserGroups())
+}
+
+func TestRepairLeavesTheReportedReserve(t *testing.T) {
+	s, _ := newThreeNodeSimulation(t, 6000)
+	added := s.addNodeOfSize(8192)
+	added.status.DiskReservedBytes = 3 << 30 // Its file system is larger than its part.
+	s.setUp(s.nodes[2], false)
+	s.run(10 * time.Minute)
+	require.Empty(t, added.listUserGroups())
+}
+
+func TestRepairReplacesATargetThatHasBecomeTooSmall(t *testing.T) {
+	s, groupIDs := newThreeNodeSimulation(t, 2000, 2000)
+	s.setUp(s.nodes[2], false)
+	s.run(10 * time.Minute)
+	s.addNodeOfSize(6000)
+	for _, groupID := range groupIDs {
+		s.groups[groupID].isCopyStuck = true
+	}
+	s.run(10 * time.Second)
+	for _, groupID := range groupIDs {
+		s.growGroup(groupID, 800<<20)
+	}
+	s.run(3 * time.Second)
+	for _, groupID := range groupIDs {
+		s.groups[groupID].isCopyStuck = false
+	}
+	s.addNodeOfSize(3500)
+	s.run(25 * time.Second)
+	for _, groupID := range groupIDs {
+		require.Len(t, s.listLiveVoters(s.groups[groupID]), 3)
+	}
+}
+
+func TestFinishedCopyCountsUntilItsStoreReports(t *testing.T) {
+	s, groupIDs := newThreeNodeSimulation(t, 1000)
+	g := s.controller.groups[groupIDs[0]]
+	receiver := g.getTargetStores()[0]
+	require.True(t, g.reserveCopy(receiver))
+	g.releaseCopy()
+	require.False(t, s.controller.canCopy(g, receiver, 4500<<20))
+	s.run(2 * time.Second)
+	require.True(t, s.controller.canCopy(g, receiver, 4500<<20))
+}
+
+func TestAcceptedDecommissioningOfLargeGroupsEnds(t *testing.T) {
+	s, groupIDs := newThreeNodeSimulation(t, 1200, 1200, 1600, 1600)
+	for _, groupID := range groupIDs {
+		s.groups[groupID].isCopyStuck = true
+	}
+	s.addNodeOfSize(3450)
+	s.addNodeOfSize(3450)
+	s.run(2 * time.Second)
+	require.NoError(t, s.setState(s.nodes[2], api.NodeState_NODE_STATE_DECOMMISSIONING))
+	s.run(3 * time.Second)
+	for _, groupID := range groupIDs {
+		s.groups[groupID].isCopyStuck = false
+	}
+	s.run(10 * time.Minute)
+	var violation error
+	if len(s.nodes[2].listUserGroups()) > 0 {
+		violation = errors.New("the node still has a replica after 10 minutes")
+	}
+	knownbug.ExpectFailure(t, "A decommissioning that barely fits can stop before its end", violation)
+}
+
+// No report says how many side files a node's inodes allow, so only attempts show that the zone is still full.
+func TestFewReplicasLeaveAndReenterAZoneWithoutInodes(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 4)
+	for _, node := range s.nodes {
+		node.capacityBytes = 62 << 30
+	}
+	groupIDs, full := s.createGroups(20), s.nodes[1]
+	for _, groupID := range groupIDs {
+		s.growGroup(groupID, 10<<20)
+	}
+	full.capacityBytes = 10 << 30
+	clear(s.actionCounts)
+	for range 3600 {
+		replicaCount := len(full.listUserGroups())
+		require.GreaterOrEqual(t, replicaCount, 17)
+		if full.status.Space = "ok"; replicaCount == len(groupIDs) {
+			full.status.Space = "imports-refused"
+		}
+		s.run(time.Second)
+	}
+	require.Positive(t, s.actionCounts[metapb.Action_KIND_REMOVE])
+	require.Less(t, s.actionCounts[metapb.Action_KIND_REMOVE], 40)
 }

@@ -25,7 +25,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 		return &metapb.ReportResponse{SessionExpired: true}
 	}
 	s.nextSequence++
-	s.status, s.lastReport = request.Status, now
+	s.status, s.lastReport, s.unreportedBytes = request.Status, now, 0
 	s.isDrainConfirmed = s.record.State == api.NodeState_NODE_STATE_DRAINING && s.status.State == s.record.State
 	c.ExtendReportWait(s.record.Id)
 	for _, groupID := range request.DeletedGroupIds {
@@ -72,6 +72,9 @@ func (s *store) expireSession() { s.nextSequence = 0 }
 func (c *Controller) registerStore(status *api.NodeStatus) *store {
 	s := c.getOrAddStore(status.StoreId)
 	isNew := s.record.Version == 0
+	if isNew {
+		s.joinTime = c.now
+	}
 	// An empty directory may have stood in for a disk that was not mounted, or that was being moved.
 	isReplaced := c.isLive(s.record.SuccessorId) && c.GetAddress(s.record.SuccessorId) == status.Address
 	hasReturned := s.record.State == api.NodeState_NODE_STATE_LOST && c.warm && !isReplaced

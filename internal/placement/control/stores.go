@@ -40,6 +40,10 @@ type store struct {
 	// The learners that are catching up on this store, and their logs' size.
 	copyCount int
 	copyBytes uint64
+	// unreportedBytes is the size of the copies that have finished since the last report.
+	unreportedBytes uint64
+	// joinTime is when this controller registered the store as a new one, or zero.
+	joinTime time.Time
 
 	tally
 	leaderOverload, replicaOverload overload

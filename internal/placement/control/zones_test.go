@@ -299,3 +299,11 @@ func TestMetaGroupGrowsOnlyIfItStillSurvivesAZone(t *testing.T) {
 	s.run(2 * time.Minute)
 	require.Equal(t, map[string]int{"0": 1, "1": 1, "2": 1}, s.countVotersByZone(meta))
 }
+
+func TestMetaGroupKeepsFiveVotersIfThreeWouldShareAZoneToo(t *testing.T) {
+	t.Parallel()
+	s := newDiskSimulation(t, make([]uint64, 11)...)
+	s.addNode().status.Zone, s.addNode().status.Zone = "b", "c"
+	s.run(2 * time.Minute)
+	require.Equal(t, 5, s.groups[catalog.MetaGroupID].config.CountVoters())
+}

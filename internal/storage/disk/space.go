@@ -52,6 +52,8 @@ type Space struct {
 	AvailableBytes int64
 	// ReserveBytes is what a rewrite may use beyond AvailableBytes: the ballast, and the file system's room above the cap (I15).
 	ReserveBytes int64
+	// ImportReserveBytes is the part of AvailableBytes that imports may not use. It can exceed that.
+	ImportReserveBytes int64
 	// IsCritical is set from halfway between SpaceImportsRefused and SpaceWritesRefused.
 	IsCritical bool
 	// HasRefusedPayload is set for refusalReportDuration after a refused reservation, while that would still not fit.
@@ -84,6 +86,11 @@ type spaceLimit struct{ availableBytes, unitBytes int64 }
 // compactions are what needs it.
 func newSpaceLimit(availableBytes, totalBytes, mainStoreBytes int64) spaceLimit {
 	return spaceLimit{availableBytes, min(totalBytes/16, totalBytes/32+2<<20, 256<<20+mainStoreBytes/64)}
+}
+
+// ComputeUnitBytes returns the unit of the thresholds of a disk.
+func ComputeUnitBytes(totalBytes, mainStoreBytes int64) int64 {
+	return newSpaceLimit(0, totalBytes, mainStoreBytes).unitBytes
 }
 
 func (l spaceLimit) getLevel() SpaceLevel {
@@ -187,7 +194,8 @@ func (v *Volume) GetSpace() Space {
 	return Space{
 		Level: v.GetSpaceLevel(), UsedBytes: a.sideBytes + a.mainStoreBytes, PendingBytes: a.pendingBytes, AvailableBytes: availableBytes,
 		ReserveBytes: max(0, disk.availableBytes) - availableBytes + a.ballastBytes, IsCritical: quota.isCritical() || disk.isCritical(),
-		HasRefusedPayload: a.refusedBytes > min(quota.getImportHeadroomBytes(), disk.getImportHeadroomBytes()) && time.Since(a.refusalTime) < refusalReportDuration,
+		ImportReserveBytes: availableBytes - min(quota.getImportHeadroomBytes(), disk.getImportHeadroomBytes()),
+		HasRefusedPayload:  a.refusedBytes > min(quota.getImportHeadroomBytes(), disk.getImportHeadroomBytes()) && time.Since(a.refusalTime) < refusalReportDuration,
 	}
 }
 
