@@ -58,6 +58,7 @@ func TestQuotaOnAllNodesLeavesGroupAvailable(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		require.NoError(t, checkVerdictWithSideWriteFault(t, c, "ENOSPC"))
+		require.True(t, health.IsFull(c.nodes[0].GetStatus().Space) && health.IsFull(c.nodes[0].GetSpace()), "safe-to-stop would count its voters as healthy")
 	})
 }
 

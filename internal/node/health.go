@@ -52,7 +52,7 @@ func (m *healthMonitor) getReportedSpaceLevel() disk.SpaceLevel {
 }
 
 // GetSpace returns the store's space level, as in api.NodeStatus.
-func (m *healthMonitor) GetSpace() string { return m.files.GetSpaceLevel().String() }
+func (m *healthMonitor) GetSpace() string { return m.getReportedSpaceLevel().String() }
 
 const drainPollInterval = 20 * time.Millisecond
 

@@ -16,7 +16,7 @@ func (n *Node) GetStatus() *api.NodeStatus {
 		ClusterVersion: n.GetClusterVersion(), RequiredVersion: n.GetRequiredVersion(), SupportedVersion: pb.MaxClusterVersion,
 		ReplicaCount: totals.ReplicaCount, LeaderCount: totals.LeaderCount, HealthChangeCount: totals.HealthChangeCount,
 		InlineBytes: totals.InlineBytes, SideBytes: totals.SideBytes, SideFileCount: totals.SideFileCount,
-		DiskUsedBytes: uint64(space.UsedBytes), DiskAvailableBytes: uint64(max(space.AvailableBytes, 0)), Space: space.Level.String(),
+		DiskUsedBytes: uint64(space.UsedBytes), DiskAvailableBytes: uint64(max(space.AvailableBytes, 0)), Space: n.GetSpace(),
 		UploadsInFlight: uint64(n.uploadCount.Load()), ElectionCount: n.electionCount.Load(), TransferCount: n.transferCount.Load(),
 		PayloadWrittenBytes: uint64(stats.SyncedBytes), DamagedFileCount: uint64(stats.DamagedCount), PeerCount: uint64(len(n.listPeers())),
 		ClockSkewMs: n.clocks.computeSkew().Milliseconds(), HaltedReplicaCount: totals.HaltedCount, MemoryFull: n.config.Memory.IsFull(),
@@ -30,7 +30,7 @@ func (n *Node) GetStatus() *api.NodeStatus {
 	status.CursorPassCount = n.cursorPassCount.Load()
 	degradation := n.degradation.GetStatus()
 	status.DegradedReason, status.DegradationCount = degradation.Reason, degradation.DegradationCount
-	if space.Level == disk.SpaceOK && space.HasRefusedPayload {
+	if status.Space == disk.SpaceOK.String() && space.HasRefusedPayload {
 		status.Space = api.SpaceLargeImportsRefused
 	}
 	if n.isDraining.Load() {
