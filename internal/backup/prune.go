@@ -164,7 +164,9 @@ func (p *pruner) planRemovals() error {
 func (p *pruner) planRemoval(number uint64, generation *backuppb.Generation) (err error) {
 	var reduced *backuppb.Generation
 	if !p.policy.AcceptReplaced {
-		if reduced, err = p.readReducedManifest(number); err != nil {
+		if reduced, err = p.readReducedManifest(number); err != nil && generation != nil && !errors.Is(err, errUnreadableManifest) {
+			reduced = generation // Any of its copies may be unconfirmed.
+		} else if err != nil {
 			return fmt.Errorf("nothing was removed, because the unconfirmed copies of generation %d are unknown; --accept-replaced removes them: %w", number, err)
 		}
 	}
@@ -178,7 +180,7 @@ func (p *pruner) planRemoval(number uint64, generation *backuppb.Generation) (er
 		p.result.Generations = append(p.result.Generations, number)
 		return nil
 	}
-	if !isReduced(generation) {
+	if !isReduced(generation) && reduced != generation {
 		p.reduced, generation = append(p.reduced, reduced), reduced
 	}
 	p.keepReduced(generation)

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/client"
@@ -59,4 +60,23 @@ func TestPruneKeepsTheIntactPredecessorOfADamagedUnconfirmedCopy(t *testing.T) {
 	result, err := f.Prune(t.Context(), PrunePolicy{KeepLast: 1, AcceptReplaced: true})
 	require.NoError(t, err)
 	require.Equal(t, []uint64{1, 2}, result.Generations)
+}
+
+func TestDamagedReducedManifestFailsVerifyAndKeepsItsGenerationWhole(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startClient(t, client.Config{}))
+	f.appendRecords(f.createGroup("g"), 1, 10)
+	for range 3 {
+		f.saveGroups()
+	}
+	f.markUnconfirmed(1, "g")
+	f.flipLastBit(f.getReducedManifestPath(1))
+
+	_, err := f.Verify(t.Context(), nil)
+	assert.ErrorContains(t, err, reducedManifestSuffix)
+	result, err := f.Prune(t.Context(), PrunePolicy{KeepLast: 1})
+	require.NoError(t, err)
+	require.Equal(t, []uint64{2}, result.Generations)
+	require.Equal(t, []uint64{1}, result.UnconfirmedGenerations)
+	f.restoreGroups(RestoreOptions{Generation: new(uint64(1)), NewName: "copy"})
 }

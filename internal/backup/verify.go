@@ -28,7 +28,8 @@ func (d *Directory) Verify(ctx context.Context, requested *uint64) (intact []uin
 	v := &verifier{Directory: d}
 	var failures []error
 	for _, number := range numbers {
-		if err := v.verifyGeneration(ctx, number); ctx.Err() != nil {
+		_, reducedError := d.readReducedManifest(number)
+		if err := errors.Join(v.verifyGeneration(ctx, number), reducedError); ctx.Err() != nil {
 			return intact, context.Cause(ctx)
 		} else if err != nil {
 			failures = append(failures, fmt.Errorf("generation %d: %w", number, err))
