@@ -8,3 +8,4 @@
 
 An independent model tester of this fix found a regression: with zones of 11, 1 and 1 nodes the load factor kept all three voters in one zone. The decision now obeys that factor.
 Test: `TestMetaGroupKeepsFiveVotersIfThreeWouldShareAZoneToo`.
+It also found that replacing a full or dead voter gave the zones 3, 1 and 1 again, so such stores no longer count: `TestMetaGroupShrinksRatherThanPutItsMajorityInOneZone`.

@@ -18,7 +18,8 @@ const (
 type zoneSize struct{ storeCount, usableCount int }
 
 func (a *Allocator) updateZoneLimits() {
-	var current, complete []zoneSize
+	// lasting is current without the outages that may be short.
+	var current, lasting, complete []zoneSize
 	indexes := map[string]int{}
 	for _, s := range a.candidates {
 		// The zone of a store that has never reported is unknown, not empty.
@@ -28,16 +29,17 @@ func (a *Allocator) updateZoneLimits() {
 		index, isKnown := indexes[s.Zone]
 		if !isKnown {
 			index, indexes[s.Zone] = len(current), len(current)
-			current, complete = append(current, zoneSize{}), append(complete, zoneSize{})
+			current, lasting, complete = append(current, zoneSize{}), append(lasting, zoneSize{}), append(complete, zoneSize{})
 		}
 		current[index].storeCount++
 		current[index].usableCount += convertBool(s.isUsable())
+		lasting[index] = zoneSize{current[index].storeCount, lasting[index].usableCount + convertBool(s.State >= Suspected)}
 		complete[index] = zoneSize{current[index].storeCount, current[index].storeCount}
 	}
 	current = slices.DeleteFunc(current, func(zone zoneSize) bool { return zone.usableCount == 0 })
 	for size := range a.zoneLimits {
 		a.zoneLimits[size], a.expectedZoneLimits[size] = computeZoneLimit(current, size), computeZoneLimit(complete, size)
-		a.survivesZoneLoss[size] = a.expectedZoneLimits[size] <= (size-1)/2
+		a.survivesZoneLoss[size] = computeZoneLimit(lasting, size) <= (size-1)/2
 		if minority := (size - 1) / 2; countSlots(complete, minority) >= size {
 			a.expectedZoneLimits[size] = min(a.expectedZoneLimits[size], minority)
 		}
@@ -121,7 +123,7 @@ func countInZone(members []*store, zone string) (count int) {
 	return count
 }
 
-// CanSurviveZoneLoss reports whether the stores in service and the load factors let a group of replicaCount keep a majority without any one zone.
+// CanSurviveZoneLoss reports whether the load factors and the stores that are neither dead nor full let a group of replicaCount keep a majority without any one zone.
 func (a *Allocator) CanSurviveZoneLoss(replicaCount int) bool {
 	return a.survivesZoneLoss[replicaCount]
 }

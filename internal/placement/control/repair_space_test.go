@@ -162,7 +162,7 @@ func TestRepairReplacesATargetThatHasBecomeTooSmall(t *testing.T) {
 		s.groups[groupID].isCopyStuck = false
 	}
 	s.addNodeOfSize(3500)
-	s.run(25 * time.Second)
+	s.run(8 * time.Second) // Balancing starts later.
 	for _, groupID := range groupIDs {
 		require.Len(t, s.listLiveVoters(s.groups[groupID]), 3)
 	}

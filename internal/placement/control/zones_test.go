@@ -307,3 +307,25 @@ func TestMetaGroupKeepsFiveVotersIfThreeWouldShareAZoneToo(t *testing.T) {
 	s.run(2 * time.Minute)
 	require.Equal(t, 5, s.groups[catalog.MetaGroupID].config.CountVoters())
 }
+
+func TestMetaGroupShrinksRatherThanPutItsMajorityInOneZone(t *testing.T) {
+	t.Parallel()
+	for _, isFull := range []bool{true, false} {
+		s := newSimulation(t, 1, 5)
+		s.addNode().status.Zone = "0"
+		for _, node := range s.nodes {
+			node.capacityBytes = 62 << 30
+		}
+		s.run(time.Minute)
+		meta := s.groups[catalog.MetaGroupID]
+		require.Equal(t, map[string]int{"0": 2, "1": 2, "2": 1}, s.countVotersByZone(meta))
+		if isFull {
+			s.fillFollower(meta, s.nodes[1].status.StoreId)
+		} else {
+			s.setUp(s.nodes[1], false)
+		}
+		s.run(10 * time.Minute)
+		require.Equal(t, map[string]int{"0": 1, "1": 1, "2": 1}, s.countVotersByZone(meta), "isFull=%t", isFull)
+		require.NotContains(t, catalog.ListVoters(meta.config), s.nodes[1].status.StoreId)
+	}
+}
