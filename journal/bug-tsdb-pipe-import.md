@@ -5,3 +5,6 @@
 - **Cause:** each range read the path again. The sealed root consumed the pipe, and its children found no rows. A file that changed between two reads could be saved as a mix.
 - **Fix:** the import reads each input once, into a temporary copy that all ranges use. That costs the inputs' size in `TMPDIR`.
 - **Test:** `TestImportOfAPipeReachesEachRange`.
+
+An independent model tester of this fix found that a rerun with fewer pipes counted rows twice, because the descriptor's number is the name. Such a pipe must now be the only input:
+`TestImportRefusesAnUnnamedPipeBesideOtherInputs`.

@@ -450,3 +450,9 @@ func TestQueryRejectsInvalidParameters(t *testing.T) {
 		require.Equal(t, expectedStatus, response.StatusCode, query)
 	}
 }
+
+// A rerun with fewer inputs would give a pipe the number, and so the identity, of another.
+func TestImportRefusesAnUnnamedPipeBesideOtherInputs(t *testing.T) {
+	err := runImport(t.Context(), nil, []string{"--job-id", "night", "/dev/fd/6200", "/dev/fd/6300"})
+	require.ErrorContains(t, err, "has no stable name")
+}
