@@ -14,15 +14,17 @@ const (
 type storeStall struct {
 	startTick, endTick uint64
 	isRunning          bool
+	// previousStartTick is the startTick of the stall before it, or 0.
+	previousStartTick uint64
 }
 
 // recordStall follows each event of storeID.
 func (s *Set) recordStall(storeID uint64) {
 	switch last, isStalled := s.stalls[storeID], s.Host.GetStore(storeID).Stalled; {
 	case isStalled && !last.isRunning:
-		s.stalls[storeID] = storeStall{startTick: s.tickCount, isRunning: true}
+		s.stalls[storeID] = storeStall{startTick: s.tickCount, isRunning: true, previousStartTick: last.startTick}
 	case !isStalled && last.isRunning:
-		s.stalls[storeID] = storeStall{startTick: last.startTick, endTick: s.tickCount}
+		s.stalls[storeID] = storeStall{startTick: last.startTick, endTick: s.tickCount, previousStartTick: last.previousStartTick}
 	}
 }
 
@@ -39,6 +41,9 @@ func (s *Set) isSlow(storeID uint64) bool {
 func (s *Set) sharesSlowness(candidateStore, leaderStore uint64) bool {
 	if !s.isSlow(candidateStore) || !s.isSlow(leaderStore) {
 		return false
+	}
+	if stall := s.stalls[candidateStore]; !stall.isRunning && stall.endTick < s.stalls[leaderStore].previousStartTick {
+		return false // The leader has stalled twice since.
 	}
 	priority := s.Host.GetStore(leaderStore).getLeaderPriority()
 	return priority == priorityStalled || priority == priorityDegraded

@@ -56,3 +56,15 @@ func TestSlowLeaderStaysAmongSlowFollowersUnlessItHangs(t *testing.T) {
 		s.waitForLeader(stallThreshold+9*time.Second, s.node2, s.node3)
 	})
 }
+
+func TestLeaderThatKeepsStallingAloneHandsOver(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		s.stallBriefly(s.node2)
+		s.stallBriefly(s.node3)
+		require.Positive(t, s.countDuring("elected", func() {
+			for range 3 {
+				s.stallBriefly(s.node1)
+			}
+		}))
+	})
+}
