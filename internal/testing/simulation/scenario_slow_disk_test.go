@@ -68,3 +68,12 @@ func TestLeaderThatKeepsStallingAloneHandsOver(t *testing.T) {
 		}))
 	})
 }
+
+func TestCompetingCandidatesWithSlowDisksElectALeader(t *testing.T) {
+	runScenario(t, 3, 3, func(_ *testing.T, s *scenario) {
+		s.node2.minCommitDelay, s.node3.minCommitDelay = slowCommitTime, slowCommitTime
+		s.node1.cutPower()
+		s.waitForLeader(4*slowCommitTime, s.node2, s.node3)
+		s.node2.minCommitDelay, s.node3.minCommitDelay = 0, 0
+	})
+}
