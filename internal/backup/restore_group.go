@@ -160,7 +160,7 @@ func (r *groupRestorer) compareImportIDs(ctx context.Context) error {
 		return err
 	}
 	for hash, id := range expected {
-		if other := actual[hash]; (other.name != id.name || other.offset != id.offset) && time.Since(time.UnixMilli(id.timeUnixMs)) < replica.PinnedKeyLifetime {
+		if !actual[hash].coversSavedID(id) && time.Since(time.UnixMilli(id.timeUnixMs)) < replica.PinnedKeyLifetime {
 			return fmt.Errorf("its record at offset %d lacks the backup's import %s %.140q", id.offset, id.kind, id.name)
 		}
 	}
@@ -171,6 +171,13 @@ type importID struct {
 	kind, name string
 	offset     uint64
 	timeUnixMs int64
+	// locationSequence is the key sequence of a location, and 0 for an ID.
+	locationSequence uint64
+}
+
+// coversSavedID reports whether id equals saved or is a later location. Like a cursor, a location may be ahead of the backup.
+func (id importID) coversSavedID(saved importID) bool {
+	return (id.name == saved.name && id.offset == saved.offset) || id.locationSequence > saved.locationSequence
 }
 
 // importIDs holds, by key hash, the latest key records that have an ID.
@@ -184,9 +191,9 @@ func (ids importIDs) addKeys(keys []*api.SavedKey) error {
 		}
 		if location := record.ImportLocation; location != nil {
 			name := fmt.Sprintf("%x %s", location.EntryFingerprint, location.Source)
-			ids[string(record.KeyHash)] = importID{"location", name, record.Result.GetOffset(), record.TimeUnixMs}
+			ids[string(record.KeyHash)] = importID{"location", name, record.Result.GetOffset(), record.TimeUnixMs, key.Sequence}
 		} else if record.ImportFile.GetNameIsId() {
-			ids[string(record.KeyHash)] = importID{"ID", string(record.ImportFile.Name), record.Result.GetOffset(), record.TimeUnixMs}
+			ids[string(record.KeyHash)] = importID{"ID", string(record.ImportFile.Name), record.Result.GetOffset(), record.TimeUnixMs, 0}
 		} else {
 			delete(ids, string(record.KeyHash))
 		}

@@ -61,18 +61,26 @@ func compareKeys(saved, restored keySource) (isEqual bool, _ error) {
 	// A restore numbers the keys from 1. The last replica.MaxKeyCount unpinned ones are never evicted.
 	var unpinnedSequences []uint64
 	var sequence, evictableSequence, checksum uint64
+	latestStreamSequences := make(map[string]uint64)
 	err := saved.visitRecords(func(record *pb.KeyRecord) {
 		if sequence++; !record.Pinned {
 			if unpinnedSequences = append(unpinnedSequences, sequence); len(unpinnedSequences) > replica.MaxKeyCount {
 				evictableSequence, unpinnedSequences = unpinnedSequences[0], unpinnedSequences[1:]
 			}
+		} else if record.StreamRun != nil {
+			latestStreamSequences[string(record.KeyHash)] = sequence
 		}
 	})
-	now := time.Now()
+	now, keyCount := time.Now(), sequence
 	// The hash covers the fields that identify a record, and those that a recovery clips.
 	hashRecord := func(record *pb.KeyRecord, sequence uint64) uint64 {
 		age, isPinned := now.Sub(time.UnixMilli(record.TimeUnixMs)), record.Pinned || record.MetadataHash == 0
 		if age > replica.PinnedKeyLifetime || (!isPinned && (age > replica.KeyLifetime || sequence <= evictableSequence)) {
+			return 0
+		}
+		// A run or a former state of a stream is evicted by newer records of any class.
+		isStreamHistory := record.StreamRun != nil && (!record.Pinned || sequence < latestStreamSequences[string(record.KeyHash)])
+		if isStreamHistory && (age > replica.KeyLifetime || sequence+replica.MaxKeyCount < keyCount) {
 			return 0
 		}
 		record = &pb.KeyRecord{KeyHash: record.KeyHash, StreamRun: record.StreamRun, Result: &pb.AppendResult{Offset: record.Result.GetOffset()}}

@@ -86,18 +86,29 @@ func TestKeyComparisonIgnoresOnlyPrunableKeys(t *testing.T) {
 		age               time.Duration
 		keyCount          uint64
 		isPinned, isEqual bool
+		// The first streamKeyCount keys belong to one stream, and the others are then pinned.
+		streamKeyCount uint64
 	}{
-		"recent":           {keyCount: 2},
-		"expired":          {keyCount: 2, age: replica.KeyLifetime + time.Hour, isEqual: true},
-		"unexpired import": {keyCount: 2, age: replica.KeyLifetime + time.Hour, isPinned: true},
-		"expired import":   {keyCount: 2, age: replica.PinnedKeyLifetime + time.Hour, isPinned: true, isEqual: true},
-		"at the limit":     {keyCount: replica.MaxKeyCount},
-		"evicted":          {keyCount: replica.MaxKeyCount + 1, isEqual: true},
+		"recent":                  {keyCount: 2},
+		"expired":                 {keyCount: 2, age: replica.KeyLifetime + time.Hour, isEqual: true},
+		"unexpired import":        {keyCount: 2, age: replica.KeyLifetime + time.Hour, isPinned: true},
+		"expired import":          {keyCount: 2, age: replica.PinnedKeyLifetime + time.Hour, isPinned: true, isEqual: true},
+		"at the limit":            {keyCount: replica.MaxKeyCount},
+		"evicted":                 {keyCount: replica.MaxKeyCount + 1, isEqual: true},
+		"evicted stream run":      {keyCount: replica.MaxKeyCount + 2, streamKeyCount: 1, isEqual: true},
+		"stream run at the limit": {keyCount: replica.MaxKeyCount + 1, streamKeyCount: 1},
+		"former stream state":     {keyCount: 2, streamKeyCount: 2, age: replica.KeyLifetime + time.Hour, isPinned: true, isEqual: true},
+		"latest stream state":     {keyCount: replica.MaxKeyCount + 2, streamKeyCount: 1, age: replica.KeyLifetime + time.Hour, isPinned: true},
 	} {
 		var keys []*api.SavedKey
 		record := &pb.KeyRecord{MetadataHash: 1, Pinned: test.isPinned, TimeUnixMs: time.Now().Add(-test.age).UnixMilli()}
 		for offset := range test.keyCount {
 			record.Result = &pb.AppendResult{Sequence: offset + 1, Offset: offset}
+			if offset < test.streamKeyCount {
+				record.StreamRun = &api.StreamRun{}
+			} else if test.streamKeyCount > 0 {
+				record.StreamRun, record.Pinned = nil, true
+			}
 			encoded, err := record.MarshalVT()
 			require.NoError(t, err)
 			keys = append(keys, &api.SavedKey{Record: encoded})
