@@ -182,10 +182,10 @@ func (f *plannedFile) wasMovedFrom(check *api.ImportCheck) bool {
 	switch {
 	case !filepath.IsAbs(source) || f.identity.Fingerprint == 0 || f.identity.HasHardLinks:
 		return false
-	case location != nil:
-		if fingerprint = location.Fingerprint; !f.hasInodeOf(location) && !f.hasPathOf(location) {
-			return false
-		}
+	case f.hasInodeOf(location) || f.hasPathOf(location):
+		fingerprint = location.Fingerprint
+	case location != nil && (string(location.Source) != source || fingerprint == 0):
+		return false // The saved inode stays valid only while the last path is the saved source.
 	case fingerprint != f.identity.Fingerprint && (fingerprint != 0 || f.ID != ""):
 		return false
 	case saved.HasHardLinks || saved.EntryFingerprint != 0 && saved.EntryFingerprint != f.identity.EntryFingerprint:

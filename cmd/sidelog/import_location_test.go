@@ -28,6 +28,11 @@ func TestImportLocation(t *testing.T) {
 		"EqualSibling":        testImportLocationBesideEqualSibling,
 		"PathOfLaterFile":     testImportLocationAtPathOfLaterFile,
 		"Superseded":          testImportSupersededLocation,
+		"RevertedRenamed":     testImportRevertedBytesOfRenamedFile,
+		"RevertedSharedName":  testImportRevertedBytesOfSharedName,
+		"RevertedWithID":      testImportRevertedBytesWithID,
+		"MovedAfterCopy":      testImportMovedOriginalAfterCopy,
+		"NewerThanBackup":     testImportLocationNewerThanBackup,
 		"UnreadInode":         testImportUnreadInode,
 		"FormerPath":          testImportAtFormerPath,
 		"InodeOfOtherFile":    testImportWithInodeOfOtherFile,
@@ -200,6 +205,68 @@ func testImportSupersededLocation(f importFixture) {
 	f.remove("d")
 	f.requireImport("c --job-id=j --correct="+f.root+"/c/p", "AB")
 	f.requireRefusal("b --job-id=j", `has changed.*offset 1`, "AB")
+}
+
+// correctAndRevert leaves q=A at the last path of a record that p=B has superseded.
+func (f importFixture) correctAndRevert() {
+	f.importAndRename()
+	f.rename("q", "p")
+	f.writeFiles("p=B")
+	f.requireImport("p --job-id=j --correct="+f.root+"/p", "AB")
+	f.rename("p", "q")
+	f.writeFiles("q=A")
+}
+
+func testImportRevertedBytesOfRenamedFile(f importFixture) {
+	f.correctAndRevert()
+	f.requireRefusal("q --job-id=j", `has changed.*offset 1`, "AB")
+	f.replaceFile("q", "A")
+	f.requireStates("unknown", "status.csv", "q")
+	f.requireRefusal("q --job-id=j", `has changed.*offset 1`, "AB")
+	for range 2 {
+		f.requireImport("q --job-id=j --correct="+f.root+"/q", "ABA")
+	}
+}
+
+func testImportRevertedBytesWithID(f importFixture) {
+	f.correctAndRevert()
+	f.requireFailure(`ambiguous`, append([]string{"import"}, f.writeManifest("manifest.csv", "q x")...)...)
+}
+
+func testImportRevertedBytesOfSharedName(f importFixture) {
+	f.writeFiles("in/a/p=A", "in/b/p=C")
+	f.requireImport("in/a/p in/b/p --job-id=j", "AC")
+	f.rename("in", "done")
+	f.requireImport("done/a/p done/b/p --job-id=j", "AC")
+	f.rename("done", "in")
+	f.replaceFile("in/a/p", "B")
+	f.requireImport("in/a/p in/b/p --job-id=j --correct="+f.root+"/in/a/p", "ACB")
+	f.rename("in", "done")
+	f.replaceFile("done/a/p", "A")
+	f.requireRefusal("done/a/p done/b/p --job-id=j", `has changed.*offset 2`, "ACB")
+	for range 2 {
+		f.requireImport("done/a/p done/b/p --job-id=j --correct="+f.root+"/done/a/p", "ACBA")
+	}
+}
+
+func testImportMovedOriginalAfterCopy(f importFixture) {
+	f.writeFiles("night/p=A")
+	f.requireImport("night --job-id=j", "A")
+	f.rename("night", "done")
+	f.writeFiles("night/p=A")
+	f.requireImport("night --job-id=j", "A")
+	f.requireRefusal("done --job-id=j", `ambiguous`, "A")
+	f.remove("night")
+	f.requireImport("done --job-id=j", "A")
+}
+
+func testImportLocationNewerThanBackup(f importFixture) {
+	directory := filepath.Join(f.t.TempDir(), "backup")
+	f.importAndRename()
+	f.run("backup", directory, f.group)
+	f.replaceFile("q", "A")
+	f.requireImport("q --job-id=j", "A")
+	f.run("restore", directory, f.group)
 }
 
 func testImportUnreadInode(f importFixture) {

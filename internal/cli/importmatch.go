@@ -145,8 +145,16 @@ func (m *fileMatcher) findByLastInode(file *importFile) *pb.KeyRecord {
 	return m.filterMovedFile(file, m.byLastInode[id.EntryFingerprint])
 }
 
+// findByLastPath omits a record that a correction with other bytes has superseded.
 func (m *fileMatcher) findByLastPath(file *importFile) *pb.KeyRecord {
-	return m.filterMovedFile(file, m.byLastPath[file.resolveSource()])
+	record := m.byLastPath[file.resolveSource()]
+	if record == nil {
+		return nil
+	}
+	if latest := m.corrections[record.ImportFile.GetOriginOffset(record.Result.GetOffset())]; latest != nil && !bytes.Equal(latest.Digest, record.Digest) {
+		return nil
+	}
+	return m.filterMovedFile(file, record)
 }
 
 // filterMovedFile is filterByID that also drops a record of another name whose source still exists.

@@ -189,6 +189,9 @@ func (q *ImportQuery) decide(findAny keyFinder, byName, bySource *pb.KeyRecord) 
 	if moved := q.findMovedFile(find, q.File.Name); moved != nil && bySource == nil && !q.File.NameIsId {
 		return q.decideMovedFile(find, moved, byName)
 	}
+	if correction := q.findCorrectionByLastPath(find); correction != nil {
+		return q.decideChange(correction)
+	}
 	saved := findBytes(q.File.Name, q.File.Copy)
 	switch named := byName.GetImportFile(); {
 	case !q.File.NameIsId:

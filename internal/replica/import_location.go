@@ -58,7 +58,31 @@ func (q ImportQuery) findByLocation(find keyFinder, hash []byte, latest *pb.KeyR
 func (q ImportQuery) describeLocation(find keyFinder, saved *pb.KeyRecord, check *api.ImportCheck) {
 	if saved != nil && q.File.EntryFingerprint != 0 {
 		check.LastLocation, check.LacksLocation = q.findLastLocation(find, saved), q.lacksLocation(find, saved)
+		if q.findSupersedingCorrection(find, saved) != nil {
+			check.LastLocation = &api.ImportLocation{} // It matches no file, so the importer accepts none as moved.
+		}
 	}
+}
+
+// findSupersedingCorrection returns the latest correction of saved, if saved has the file's bytes and the correction has others. saved may be nil.
+// It returns nil if the file's inode was last reported with these bytes, because the correction may then be a new file at the former path.
+func (q ImportQuery) findSupersedingCorrection(find keyFinder, saved *pb.KeyRecord) *pb.KeyRecord {
+	if q.JobID == "" || saved == nil || !bytes.Equal(saved.Digest, q.Digest) {
+		return nil
+	}
+	latest := q.findLatestVersion(find, saved)
+	if bytes.Equal(latest.Digest, q.Digest) || bytes.Equal(q.findByFingerprint(find).GetDigest(), q.Digest) {
+		return nil
+	}
+	return latest
+}
+
+// findCorrectionByLastPath is findSupersedingCorrection for the record whose last path is that of a file without an ID. The job has saved no file from that path.
+func (q ImportQuery) findCorrectionByLastPath(find keyFinder) *pb.KeyRecord {
+	if q.JobID == "" || q.File.NameIsId || q.File.EntryFingerprint == 0 {
+		return nil
+	}
+	return q.findSupersedingCorrection(find, q.findByLocation(find, q.deriveSourceLocationKey(), nil))
 }
 
 func (q ImportQuery) makeLocation() *api.ImportLocation {
