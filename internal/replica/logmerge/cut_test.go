@@ -88,3 +88,25 @@ func TestBeforeOffsetKeepsAnUnappliedImportIDOfAKeptRecord(t *testing.T) {
 	require.EqualExportedValues(t, log.entries[2].Body.Command, sink.entries[2].Body.Command)
 	require.Equal(t, []uint64{3, 1, 1}, []uint64{state.Index, state.NextOffset, state.Cursors[0].Offset})
 }
+
+func TestBeforeOffsetKeepsUnappliedStepsOnlyOfACompleteRestore(t *testing.T) {
+	t.Parallel()
+	buildStep := func(isFinished bool, offsets ...uint64) *pb.Command {
+		return &pb.Command{Kind: &pb.Command_Restore{Restore: &pb.RestoreStep{Status: &api.RestoreStatus{Finished: isFinished}, Keys: buildKeys(offsets...)}}}
+	}
+	entries := modelLog{}.addEntry(2, 1).addEntry(2, 1).addCommand(buildStep(false, 0, 1)).addCommand(buildStep(true)).
+		addCommand(&pb.Command{Kind: &pb.Command_AddImportId{AddImportId: &pb.KeyRecords{Keys: buildKeys(0)}}})
+	cutEntries := func(entries modelLog) modelLog {
+		sink, _ := (&keyedLog{entries: entries, state: pb.GroupState{Index: 1}}).cutLog(t, 1)
+		return sink.entries
+	}
+	kept := cutEntries(entries)
+	require.Len(t, kept, len(entries))
+	require.EqualExportedValues(t, buildStep(false, 0), kept[2].Body.Command)
+	require.EqualExportedValues(t, &pb.RestoreStep{}, kept[3].Body.Command.GetRestore())
+
+	require.Len(t, cutEntries(entries[:3]), 1, "without the last step")
+	entries[2].Body.Command.Kind = nil
+	entries[2].Raft.Data, _ = entries[2].Body.MarshalVT()
+	require.Len(t, cutEntries(entries), 1, "with an unusable key step")
+}

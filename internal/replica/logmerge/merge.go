@@ -59,6 +59,12 @@ type merger struct {
 	unappliedKeyCount uint64
 	// laterSettings holds the last command for each result of getSettingName.
 	laterSettings map[string]laterSetting
+	// laterIndex is the index of the last usable entry after before_offset, or 0.
+	laterIndex uint64
+	// pendingSteps holds the restore steps after both before_offset and State that have not been appended.
+	pendingSteps []keyCommand
+	// mayLackRestoreStep is set if an entry after both State and the latest record is lost.
+	mayLackRestoreStep bool
 }
 
 var errEndOfLog = errors.New("the log has reached before_offset")
