@@ -35,8 +35,6 @@ type gateState struct {
 	lastBlockedIndex uint64
 	stall            applyStall
 	uncommitted      uncommittedEntry
-	// deferredTruncation is the last one that defersTruncation found too small, or nil.
-	deferredTruncation *pb.Truncation
 }
 
 // admitAppend cuts m before the first entry that cannot be stored. It reports whether to pass m to Raft.
@@ -149,10 +147,7 @@ func (r *replica) receiveTruncationPoint(envelope *Envelope) {
 	last := r.log.GetLast()
 	hasEntry := last.Term == envelope.Term && envelope.SenderCommit <= last.Index
 	if beforeOffset := min(envelope.FirstOffset, r.applied.NextOffset); beforeOffset > r.log.GetFirstOffset() && !hasEntry {
-		truncation := &pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: min(envelope.TruncatedIndex, r.applied.Index)}
-		if !r.defersTruncation(truncation) {
-			r.truncate(truncation)
-		}
+		r.truncate(&pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: min(envelope.TruncatedIndex, r.applied.Index)})
 	}
 	r.gate.fetches.dropFetches(r.log, envelope.TruncatedIndex)
 	// The refused entry is gone, so the replica needs a snapshot.

@@ -88,7 +88,7 @@ func (r *replica) receiveSnapshot(fromStore uint64, envelope *Envelope) {
 	r.gate.fetches.dropFetches(r.log, snapshot.Base.Index)
 	// Raft only answers an obsolete snapshot, so that one need not be complete.
 	isObsolete := envelope.Term < r.raft.GetTerm() || snapshot.Base.Index <= r.raft.GetCommit()
-	if isObsolete || (!r.defersSnapshot(envelope.Term, snapshot) && r.set.admitSnapshot(fromStore, envelope, snapshot)) {
+	if isObsolete || r.set.admitSnapshot(fromStore, envelope, snapshot) {
 		r.raft.ReceiveSnapshot(envelope, snapshot.Base, snapshot.Group)
 	}
 }

@@ -37,17 +37,6 @@ func (s *Store) PlanTruncationFromCopy(groupID uint64, entry *Entry, beforeOffse
 	return &pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: through.Index, Through: through.ToProto(), SkippedBytes: skippedBytes}
 }
 
-// MeasureTruncation returns the size of the records and entries that truncation would drop from this log.
-func (l *Log) MeasureTruncation(truncation *pb.Truncation) (sizeBytes uint64, err error) {
-	base, skippedBytes := l.last, uint64(0)
-	if truncation.ThroughIndex < l.last.Index {
-		if base, _, skippedBytes, err = l.locateTruncation(truncation); err != nil {
-			return 0, err
-		}
-	}
-	return base.GetSizeSince(l.base).TotalBytes() + skippedBytes - l.state.SkippedBytes + (base.Index-l.base.Index)*entryOverheadBytes, nil
-}
-
 // locateTruncation returns the base, the first offset and the skipped bytes after a truncation.
 // It reads the store unless PlanTruncation planned it, and no later one has overtaken it.
 func (l *Log) locateTruncation(truncation *pb.Truncation) (base Position, firstOffset, skippedBytes uint64, err error) {
