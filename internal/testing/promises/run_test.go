@@ -60,6 +60,7 @@ func startRun(t *testing.T, seed uint64, nodeCount int) *run {
 
 func startConfiguredRun(t *testing.T, seed uint64, config devcluster.Config) *run {
 	config.FaultLayer, config.FaultSeed, config.Env = true, 100*seed, []string{"GOMAXPROCS=2"}
+	devtest.GetBinary(t) // The timeout excludes the compilation.
 	ctx, cancel := context.WithTimeout(t.Context(), *faultDuration+5*time.Minute)
 	t.Cleanup(cancel)
 	r := &run{recorder: newRecorder(), t: t, ctx: ctx, seed: seed}
@@ -87,9 +88,10 @@ func (r *run) createGroup(name string, replicaCount int, retention *api.Retentio
 
 func (r *run) waitUntil(description string, check func() error) {
 	r.t.Helper()
-	deadline := time.Now().Add(convergenceTimeout)
+	startTime := time.Now()
 	for err := check(); err != nil; err = check() {
-		require.True(r.t, time.Now().Before(deadline), "timeout while waiting until %s: %v", description, err)
+		require.Less(r.t, time.Since(startTime), convergenceTimeout,
+			"timeout while waiting until %s, for %s since %s: %v", description, time.Since(startTime), startTime.Format(time.StampMicro), err)
 		time.Sleep(pollInterval)
 	}
 }
