@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"net"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/memory"
 )
 
@@ -31,4 +34,29 @@ func TestStalledHTTPUploadsBeyondTheChunkPoolBlockNoUpload(t *testing.T) {
 	time.Sleep(time.Second)
 	c.send(http.MethodPost, c.leader, "/v1/groups/g/records", bytes.NewReader(generateBytes(1, 1<<20))).requireJSON(http.StatusOK)
 	require.Less(t, time.Since(startTime), transferIdleTimeout)
+}
+
+func TestUnreadHTTPPageBlocksTheNextRequestOfItsConnection(t *testing.T) {
+	t.Parallel()
+	c := startBudgetCluster(t, "")
+	data := generateBytes(1, 400<<10)
+	_, err := api.NewLogClient(c.dial(c.leader)).Append(t.Context(), &api.AppendRequest{Group: "g", Records: []*api.NewRecord{{Data: data}, {Data: data}}})
+	require.NoError(t, err)
+	socket := c.dialSocket(t.Context())
+	require.NoError(t, socket.(*net.TCPConn).SetReadBuffer(64<<10))
+	_, err = fmt.Fprint(socket, "GET /v1/groups/g/records HTTP/1.1\r\nHost: localhost\r\n\r\nPOST /v1/groups/g/seal HTTP/1.1\r\nHost: localhost\r\n\r\n")
+	require.NoError(t, err)
+	reader := bufio.NewReader(socket)
+	_, err = reader.Peek(1)
+	require.NoError(t, err)
+	time.Sleep(time.Second)
+	status, err := c.group.GetStatus(t.Context(), client.ReadOptions{})
+	require.NoError(t, err)
+	require.False(t, status.Sealed, "the kernel has buffered the whole page")
+	for range 2 {
+		response, err := http.ReadResponse(reader, nil)
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		require.NoError(t, response.Body.Close())
+	}
 }

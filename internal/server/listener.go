@@ -86,6 +86,7 @@ func (s *server) dispatchConnection(ctx context.Context, conn *net.TCPConn, remo
 		caller.flow = current.node.GetLink().NewFlow(conn)
 	}
 	if protocol != protocolGRPC && protocol != protocolPeer {
+		limitUnsentBytes(conn)
 		return s.httpListener.deliver(caller)
 	}
 	if err != nil {
@@ -104,6 +105,18 @@ func (s *server) dispatchConnection(ctx context.Context, conn *net.TCPConn, remo
 	removePending()
 	current.node.ServePeer(caller.Conn)
 	return nil
+}
+
+// limitUnsentBytes makes a write block once progressStepBytes are unsent. Bytes in flight do not count.
+// The kernel would otherwise accept whole unread responses, which no pool is charged for, and the
+// connection's next request would queue for memory like that of a new client (I8).
+func limitUnsentBytes(conn *net.TCPConn) {
+	if rawConn, err := conn.SyscallConn(); err == nil {
+		// A kernel without the option keeps its own limit.
+		_ = rawConn.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, progressStepBytes)
+		})
+	}
 }
 
 // identifyConnection determines the protocol and the caller of a new connection.

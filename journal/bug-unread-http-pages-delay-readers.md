@@ -1,0 +1,13 @@
+# Unread HTTP pages delayed other readers for over a minute
+
+**Found by** two runs of `server.TestUnreadResponsesStayWithinTheBudgetAndBlockNoReader` on a loaded machine, and a model developer who timed its steps.
+
+**How it showed.** With 400 connections that left pages or tails unread, the node evicted none within 30 s. In runs that passed, the first eviction took 12 to 15 s, the sockets held up to 808 MiB beside a budget of 512 MiB, and another client's read waited up to 82 s.
+
+**Cause.** The kernel accepts up to 4 MiB per socket, so the first unread page did not stall. Each connection then queued for memory again, as the newest waiter. That moved the other reader to the middle of a queue that is served from both ends.
+
+**Fix.** `TCP_NOTSENT_LOWAT` limits the unsent bytes of an HTTP connection to 256 KiB. The first eviction takes under 6 s, and the other read under 6 s. gRPC has its flow-control windows.
+
+**Cost.** A client that pauses in a response of under 4 MiB now meets the idle timeout and the eviction, as in a larger one.
+
+**Test.** `server.TestUnreadHTTPPageBlocksTheNextRequestOfItsConnection`.
