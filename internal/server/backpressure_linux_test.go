@@ -39,6 +39,15 @@ func requireAllServed(t *testing.T, count int, runClient func() error) {
 	require.NoError(t, <-failures, "%d of %d clients failed", failureCount, count)
 }
 
+// followRedirect appends request on the new leader if err is CODE_NOT_LEADER, and returns any other err.
+// A node whose commits are slower than its peers' hands over its leaderships, and forwards no call of dialWith.
+func (c *budgetCluster) followRedirect(request *api.AppendRequest, err error) error {
+	if api.GetCode(err) == api.Code_CODE_NOT_LEADER {
+		_, err = c.group.AppendBatch(c.t.Context(), request.Records)
+	}
+	return err
+}
+
 func TestManyStreamsOfMediumAppendsWait(t *testing.T) {
 	t.Parallel()
 	c := startBudgetCluster(t, "")
@@ -52,7 +61,7 @@ func TestManyStreamsOfMediumAppendsWait(t *testing.T) {
 			_ = stream.Send(message)
 			var answer *api.AppendResponses
 			if answer, err = stream.Recv(); err == nil && answer.Responses[0].Error != nil {
-				err = answer.Responses[0].Error
+				err = c.followRedirect(message.Requests[0], answer.Responses[0].Error)
 			}
 		}
 		return err
@@ -65,10 +74,12 @@ func TestManyLargeBatchesWait(t *testing.T) {
 	t.Parallel()
 	c := startBudgetCluster(t, "")
 	conn, data := c.dialWith(), generateBytes(1, 250_000)
-	batch, err := (&api.AppendRequest{Group: "g", Records: []*api.NewRecord{{Data: data}, {Data: data}}}).MarshalVT()
+	request := &api.AppendRequest{Group: "g", Records: []*api.NewRecord{{Data: data}, {Data: data}}}
+	batch, err := request.MarshalVT()
 	require.NoError(t, err)
 	requireAllServed(t, validBatchCount, func() error {
-		return conn.Invoke(t.Context(), api.Log_Append_FullMethodName, codec.NewRaw(mem.BufferSlice{mem.SliceBuffer(batch)}), &api.AppendResponse{})
+		err := conn.Invoke(t.Context(), api.Log_Append_FullMethodName, codec.NewRaw(mem.BufferSlice{mem.SliceBuffer(batch)}), &api.AppendResponse{})
+		return c.followRedirect(request, err)
 	})
 	c.requireBudgetHeld()
 }
