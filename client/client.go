@@ -65,10 +65,8 @@ type Client struct {
 	bulkBudget *budget
 	// sessionCount is the number of open append streams.
 	sessionCount atomic.Int64
-	// brokenSessionCount counts the append streams that have ended with unanswered requests.
-	brokenSessionCount atomic.Int64
-	sweeper            sweeper
-	resolver           resolver
+	sweeper      sweeper
+	resolver     resolver
 	// probeSlots bounds the concurrent leader probes.
 	probeSlots chan struct{}
 	clusterID  atomic.Uint64

@@ -35,8 +35,6 @@ type fileTransfer struct {
 	unitCount int
 	// startSavedBytes is the window's savedBytes at startTime.
 	startSavedBytes int64
-	// hasLinkFailure is false after a mere refusal or change of leader, which says nothing about the link.
-	hasLinkFailure bool
 }
 
 func (w *congestionWindow) getWithheldUnits() int { return w.maxUnits - w.unitCount }
@@ -55,7 +53,7 @@ func (w *congestionWindow) startTransfer(sizeBytes int64, unitCount int) fileTra
 func (w *congestionWindow) finishTransfer(transfer fileTransfer, err error) {
 	if err == nil {
 		w.recordSuccess(transfer)
-	} else if transfer.hasLinkFailure && isOutage(err) && !errors.Is(err, ErrStoreUnavailable) {
+	} else if isOutage(err) && !errors.Is(err, ErrStoreUnavailable) {
 		w.recordFailure(transfer)
 	}
 }

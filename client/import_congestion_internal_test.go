@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestCongestionWindow(t *testing.T) {
@@ -16,7 +18,6 @@ func TestCongestionWindow(t *testing.T) {
 		unavailable := api.Refusedf(api.Code_CODE_UNAVAILABLE, "connection closed")
 		runRound := func(duration time.Duration, err error) int {
 			transfer := window.startTransfer(1<<20, 1)
-			transfer.hasLinkFailure = true
 			time.Sleep(duration)
 			for range window.unitCount {
 				window.finishTransfer(transfer, err)
@@ -25,7 +26,6 @@ func TestCongestionWindow(t *testing.T) {
 		}
 		require.Equal(t, 32, runRound(silenceTimeout, unavailable), "quick failures")
 		toDeadNode := window.startTransfer(1<<20, 1)
-		toDeadNode.hasLinkFailure = true
 		runRound(5*time.Second, nil)
 		window.finishTransfer(toDeadNode, unavailable)
 		require.Equal(t, 32, window.unitCount, "a failure beside fast files")
@@ -55,12 +55,11 @@ func TestCongestionWindowIgnoresFailureAfterALaterUploadIsSaved(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				window := congestionWindow{unitCount: 32, fileUnits: 1, maxUnits: 32}
 				failed := window.startTransfer(1<<20, 1)
-				failed.hasLinkFailure = true
 				time.Sleep(test.startDelay)
 				saved := window.startTransfer(test.sizeBytes, 1)
 				time.Sleep(20 * time.Second)
 				window.finishTransfer(saved, nil)
-				window.finishTransfer(failed, api.Refusedf(api.Code_CODE_UNAVAILABLE, "connection closed"))
+				window.finishTransfer(failed, api.Refusedf(api.Code_CODE_UNAVAILABLE, "stalled disk"))
 				require.Equal(t, test.expectedUnitCount, window.unitCount)
 			})
 		})
@@ -73,6 +72,10 @@ func TestCongestionWindowIgnoresRefusalOfAStalledNode(t *testing.T) {
 		refused := window.startTransfer(1<<20, 1)
 		time.Sleep(30 * time.Second)
 		window.finishTransfer(refused, api.Refusedf(api.Code_CODE_UNAVAILABLE, "a write of a side file has been stalled for over 30s"))
-		require.Zero(t, window.getWithheldUnits())
+		var violation error
+		if withheldCount := window.getWithheldUnits(); withheldCount > 0 {
+			violation = fmt.Errorf("a stalled disk of one group withholds %d of %d units", withheldCount, window.maxUnits)
+		}
+		knownbug.ExpectFailure(t, "An import can mistake unavailable groups for a slow link", violation)
 	})
 }

@@ -39,8 +39,6 @@ type importTurn struct {
 	// isQueued is set once an inline file is in the queue's pipeline.
 	isQueued   bool
 	isFinished bool
-	// hasLinkFailure is set if the turn has met a failure that a slow link can cause. Only the goroutine of the turn accesses it.
-	hasLinkFailure bool
 }
 
 // turnState describes the files before one file.

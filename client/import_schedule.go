@@ -231,8 +231,6 @@ func (s *importScheduler) startFile(g *groupRun, unitCount int) {
 	ctx, transfer := g.roundContext, s.window.startTransfer(file.result.SizeBytes, unitCount)
 	go func() {
 		err := file.runTurn(ctx, turn)
-		// watchLeader ends ctx if the leader answers no ping.
-		transfer.hasLinkFailure = turn.hasLinkFailure || ctx.Err() != nil
 		if turn.finish(string(file.identity.Name), err); err == nil {
 			file.reportDone()
 		}

@@ -86,10 +86,7 @@ func (f *plannedFile) sendInline(ctx context.Context, turn *importTurn) (AppendR
 	}
 	f.reportSentBytes(f.result.SizeBytes)
 	settings := f.buildSettings(f.result.Digest)
-	brokenSessionCount := f.plan.client.brokenSessionCount.Load()
-	result, err := turn.appendInline(ctx, data[:f.result.SizeBytes], &settings)
-	turn.hasLinkFailure = f.plan.client.brokenSessionCount.Load() > brokenSessionCount
-	return result, err
+	return turn.appendInline(ctx, data[:f.result.SizeBytes], &settings)
 }
 
 func (f *plannedFile) sendUpload(ctx context.Context, turn *importTurn) (AppendResult, error) {
@@ -121,9 +118,7 @@ func (f *plannedFile) sendUpload(ctx context.Context, turn *importTurn) (AppendR
 		reader, err = f.openReader(ctx, true)
 		return reader, err
 	}
-	result, err := u.run(ctx)
-	turn.hasLinkFailure = u.hasLinkFailure
-	return result, err
+	return u.run(ctx)
 }
 
 // sendLimiter enforces ImportOptions.MaxBytesPerSecond. The zero value does not limit.

@@ -231,9 +231,6 @@ func (s *appendSession) end(err error) {
 	s.failure = failure
 	pending := s.takePending()
 	s.mutex.Unlock()
-	if len(pending) > 0 {
-		s.node.client.brokenSessionCount.Add(1)
-	}
 	s.failRequests(pending, failure)
 }
 

@@ -80,8 +80,6 @@ type upload struct {
 	firstFailure error
 	// isUnknown is set once a commit may have been applied.
 	isUnknown bool
-	// hasLinkFailure is set once an attempt has lost its connection before the record was staged, or the node has timed out waiting for its bytes.
-	hasLinkFailure bool
 }
 
 func (g *Group) newUpload(settings appendSettings) *upload {
@@ -147,8 +145,6 @@ func (u *upload) recordFailure(target *node, failure *api.Error, failingFor time
 func (u *upload) attempt(ctx context.Context, target *node) (*api.AppendResponse, error) {
 	stream, response, err := u.stage(ctx, target)
 	if err != nil {
-		// Before the commit, a node's own errors are refusals.
-		u.hasLinkFailure = u.hasLinkFailure || api.GetCode(err) == api.Code_CODE_UNAVAILABLE && hasUnknownOutcome(err)
 		return nil, withOutcome(err, false)
 	}
 	if duplicate := response.GetResult(); duplicate != nil {
@@ -211,7 +207,6 @@ func (u *upload) stage(ctx context.Context, target *node) (api.Log_UploadClient,
 		}
 		if response, err = receiveUploadResponse(stream, target); err != nil {
 			rate.recordFailure()
-			u.hasLinkFailure = u.hasLinkFailure || api.GetCode(err) == api.Code_CODE_TIMEOUT && !hasUnknownOutcome(err)
 		}
 	}
 	return stream, response, err
