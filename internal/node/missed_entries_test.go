@@ -1,7 +1,9 @@
 package node
 
 import (
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -31,14 +33,17 @@ func (g testGroup) getStoredNextOffset(n *testNode) uint64 {
 	return g.getSummary(n).LastNextOffset
 }
 
+// quorumFaults each make a majority need the last node.
+var quorumFaults = map[string]func(*testCluster){
+	"follower stops": func(c *testCluster) { c.nodes[1].stop() },
+	"leader stops":   func(c *testCluster) { c.nodes[0].stop() },
+	"link is cut":    func(c *testCluster) { c.network.Partition("node0", "node1") },
+}
+
 // FUL-2, FUL-4.
 func TestTruncationCommitsWithAFullFollowerThatMissedAnAppend(t *testing.T) {
 	t.Parallel()
-	for name, injectFault := range map[string]func(*testCluster){
-		"follower stops": func(c *testCluster) { c.nodes[1].stop() },
-		"leader stops":   func(c *testCluster) { c.nodes[0].stop() },
-		"link is cut":    func(c *testCluster) { c.network.Partition("node0", "node1") },
-	} {
+	for name, injectFault := range quorumFaults {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(t *testing.T, c *testCluster) {
 				g, follower := c.createGroupWithRecord(1000), c.nodes[2]
@@ -174,4 +179,93 @@ func TestDeferredCommandsAboveTheReserveStallNoOtherGroup(t *testing.T) {
 		require.Zero(t, follower.writer.GetStallDuration(), "a commit waits for space")
 		require.NoError(t, current.tryTruncation(1))
 	}, withTinyReserve)
+}
+
+// FUL-4. These entries are larger than the fences of the test above.
+func TestDeferredCursorMovesStallNoOtherGroup(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		current, groups, follower := c.createGroupWithRecord(100_000), c.createGroups(16), c.nodes[2]
+		const moveCount = 300
+		for _, g := range groups {
+			g.appendRecords(repeatRecord(moveCount, 1)...)
+		}
+		c.createGroup().spendReserve(follower)
+		for _, g := range groups {
+			for offset := range uint64(moveCount) {
+				g.setCursor(strings.Repeat("c", 100), offset)
+			}
+		}
+		takeFreeBytes(follower)
+		c.nodes[1].stop()
+		time.Sleep(20 * time.Second)
+		violation := current.tryTruncation(1)
+		follower.setFaults(faultfs.Faults{})
+		require.NoError(t, current.tryTruncation(1))
+		knownbug.ExpectFailure(t, "Cursor moves that a full follower has missed can spend its reserve", violation)
+	}, withTinyReserve)
+}
+
+// FUL-2, FUL-4.
+func TestFullFollowerFetchesSnapshotKeysThatItsQuorumNeeds(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range quorumFaults {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				g, follower := c.createGroupWithMissedKeys(1200), c.nodes[2]
+				account := follower.files.GetAccount()
+				for account.HasQuorumRoom(1<<20, 0) {
+					account.ChargeQuorumRoom(64 << 10)
+				}
+				injectFault(c)
+				require.NoError(t, g.tryTruncation(1200))
+				require.False(t, account.HasQuorumRoom(512<<10, 0), "the keys were not charged")
+			}, withSmallMemTables)
+		})
+	}
+}
+
+func TestFullFollowerRefusesSnapshotKeysAboveItsQuorumRoom(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroupWithMissedKeys(1200), c.nodes[2]
+		follower.files.GetAccount().ChargeQuorumRoom(follower.options.MaxDiskBytes)
+		c.nodes[1].stop()
+		time.Sleep(20 * time.Second)
+		require.Zero(t, g.countStoredKeys(follower))
+	}, withSmallMemTables)
+}
+
+// createGroupWithMissedKeys exhausts the last node, which then needs a snapshot with keyCount keys.
+func (c *testCluster) createGroupWithMissedKeys(keyCount int) testGroup {
+	g, follower := c.createGroup(), c.nodes[2]
+	follower.useCapUpToLevel(disk.SpaceExhausted)
+	follower.files.GetAccount().AddSideBytes(512 << 10)
+	g.appendKeys(0, keyCount)
+	g.truncateBefore(uint64(keyCount) - 1)
+	time.Sleep(10 * time.Second)
+	require.Zero(c.t, g.countStoredKeys(follower), "the follower used its reserve although no quorum needed it")
+	return g
+}
+
+// FUL-4. The backlog exceeds the leader's window of unacknowledged bytes, so the followers see no uncommitted entry.
+func TestTwoFullFollowersOfFiveCompleteAMajority(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := newClusterOfSize(t, 5)
+		for _, n := range c.nodes {
+			n.options.MaxDiskBytes = 2 << 30
+		}
+		c.startNodes()
+		c.joinNodes()
+		g := c.createGroupOn(c.nodes)
+		for _, follower := range c.nodes[3:] {
+			follower.useCapUpToLevel(disk.SpaceExhausted)
+		}
+		for range 120 {
+			g.appendRecords(generateData(1, 100_000))
+		}
+		c.nodes[1].stop()
+		require.NoError(t, g.tryTruncation(119))
+	})
 }

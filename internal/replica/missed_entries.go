@@ -35,19 +35,20 @@ func (e *uncommittedEntry) observeAppend(m *Envelope, tick uint64) {
 
 // isNeededByQuorum reports whether the group commits nothing without this voter. The stores' states
 // do not show a link that only the leader has lost, and a long backlog hides the uncommitted entries.
+// Another exhausted store does not count, because it refuses the same entries.
 func (r *replica) isNeededByQuorum() bool {
 	ownID, entry := r.set.StoreID, r.gate.uncommitted
 	if !slices.ContainsFunc(r.members, func(m member) bool { return m.storeID == ownID && !m.isLearner }) {
 		return false
 	}
-	return (entry.index != 0 && r.set.tickCount >= entry.sinceTick+quorumWaitTicks) || !r.hasQuorumOfOtherStores()
+	return (entry.index != 0 && r.set.tickCount >= entry.sinceTick+quorumWaitTicks) || !r.hasQuorumOfOtherStores(disk.SpaceExhausted)
 }
 
-// hasQuorumOfOtherStores counts the live stores whose reserve is not low.
-func (r *replica) hasQuorumOfOtherStores() bool {
+// hasQuorumOfOtherStores counts the live stores whose space level is below limit.
+func (r *replica) hasQuorumOfOtherStores(limit disk.SpaceLevel) bool {
 	return r.members.hasQuorum(func(storeID uint64) bool {
 		store := r.set.Host.GetStore(storeID)
-		return storeID != r.set.StoreID && store.Live && !store.Stalled && store.Space < disk.SpaceReserveLow
+		return storeID != r.set.StoreID && store.Live && !store.Stalled && store.Space < limit
 	})
 }
 

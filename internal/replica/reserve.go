@@ -66,7 +66,7 @@ func (s *sequencer) freesConsumedRecords(moved *api.Cursor) bool {
 // Without a quorum of other stores, every later entry waits for them, even if they have committed.
 func (r *replica) defersWrites() bool {
 	return r.log.GroupID() != MetaGroupID && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceReserveLow &&
-		(r.hasQuorumOfOtherStores() || r.hasMissedMoreThanBallasts())
+		(r.hasQuorumOfOtherStores(disk.SpaceReserveLow) || r.hasMissedMoreThanBallasts())
 }
 
 // hasMissedMoreThanBallasts reports whether storing the missed entries would only stall every group of the store.

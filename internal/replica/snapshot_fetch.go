@@ -28,7 +28,7 @@ import (
 const (
 	// stagedLogTicks is how long the keys of a replica that does not exist yet outlive their last piece.
 	stagedLogTicks = 600
-	// maxReserveKeyCount is the most keys that a full store fetches for a snapshot that frees nothing.
+	// maxReserveKeyCount is the most keys that a full store fetches for a snapshot that frees nothing and that no quorum needs.
 	maxReserveKeyCount = 1024
 	// storedKeyBytes estimates the space of one key: two rows each in a segment, in Pebble's WAL and in a table.
 	storedKeyBytes = 512
@@ -62,7 +62,8 @@ type heldSnapshot struct {
 	envelope           Envelope
 	base               *pb.Position
 	group, latestGroup *pb.Descriptor
-	uncommittedIndex   uint64
+	// chargedSequence is the last key that the fetch has charged to the quorum room, or 0.
+	chargedSequence uint64
 }
 
 // stagedLog holds the keys of a replica that does not exist yet.
@@ -88,12 +89,13 @@ func (s *Set) admitSnapshot(fromStore uint64, envelope *Envelope, snapshot *pb.S
 	if !snapshot.Streamed || (snapshot.State != nil && snapshot.State.KeyCount <= storedSequence) {
 		return true
 	}
-	if snapshot.State.GetKeyCount() > storedSequence+s.countKeysForFullStore(envelope.GroupID) && s.Host.GetStore(s.StoreID).Space >= disk.SpaceExhausted {
+	chargedSequence, hasRoom := s.reserveSnapshotKeys(envelope, snapshot, storedSequence)
+	if !hasRoom {
 		s.endSnapshotFetch(envelope.GroupID)
 		return false
 	}
 	held := heldSnapshot{fromStore: fromStore, envelope: *envelope, base: snapshot.Base, group: snapshot.Group, latestGroup: snapshot.LatestGroup}
-	held.uncommittedIndex = snapshot.UncommittedIndex
+	held.chargedSequence = chargedSequence
 	held.envelope.Snapshot, held.envelope.Context = nil, nil // They would keep their whole frame in memory.
 	switch fetch := s.snapshotFetches[envelope.GroupID]; {
 	case fetch == nil || held.compareEpoch(&fetch.held) > 0:
@@ -104,6 +106,29 @@ func (s *Set) admitSnapshot(fromStore uint64, envelope *Envelope, snapshot *pb.S
 		}
 	}
 	return false
+}
+
+// reserveSnapshotKeys reports whether this store has room for the keys after storedSequence.
+// If a quorum needs an exhausted store, each fetch charges them to the quorum room once.
+func (s *Set) reserveSnapshotKeys(envelope *Envelope, snapshot *pb.Snapshot, storedSequence uint64) (chargedSequence uint64, hasRoom bool) {
+	if fetch := s.snapshotFetches[envelope.GroupID]; fetch != nil {
+		chargedSequence = fetch.held.chargedSequence
+	}
+	keyCount := snapshot.State.GetKeyCount()
+	if keyCount <= max(chargedSequence, storedSequence+s.countKeysForFullStore(envelope.GroupID)) || s.Host.GetStore(s.StoreID).Space < disk.SpaceExhausted {
+		return chargedSequence, true
+	}
+	r := s.replicas[envelope.GroupID]
+	if r == nil {
+		return 0, false
+	}
+	r.gate.uncommitted.observeIndex(snapshot.UncommittedIndex, envelope.Term, s.tickCount)
+	account, sizeBytes := r.log.GetSpaceAccount(), int64(keyCount-max(chargedSequence, storedSequence))*storedKeyBytes
+	if !r.isNeededByQuorum() || !account.HasQuorumRoom(sizeBytes, 0) {
+		return 0, false
+	}
+	account.ChargeQuorumRoom(sizeBytes)
+	return keyCount, true
 }
 
 func (s *Set) isSnapshotUrgent(held *heldSnapshot) bool {
@@ -235,9 +260,7 @@ func (s *Set) finishSnapshotFetch(fetch *SnapshotFetch, state *pb.GroupState) {
 		return
 	}
 	s.endSnapshotFetch(held.envelope.GroupID)
-	held.envelope.Snapshot = encodeSnapshot(&pb.Snapshot{
-		Base: held.base, Group: held.group, LatestGroup: held.latestGroup, State: state, Streamed: true, UncommittedIndex: held.uncommittedIndex,
-	})
+	held.envelope.Snapshot = encodeSnapshot(&pb.Snapshot{Base: held.base, Group: held.group, LatestGroup: held.latestGroup, State: state, Streamed: true})
 	s.Receive(held.fromStore, &held.envelope)
 }
 
