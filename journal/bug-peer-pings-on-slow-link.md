@@ -16,7 +16,7 @@
   - The pacer's 100 pings a second took much of the link. It sends none below 512 KiB/s.
 - **Result** at 256 kbit/s: 4 snapshots take 53 s, 2 MB of inline records 74 s, and 2 files of 1 MiB 100 s. None of these finished before.
 - **Tried:** 10 s of congestion instead of a minute. With losses, single streams pause for longer, and nothing arrived.
-- **Cost:** a transfer from a peer that goes silent within a minute of congestion fails after up to a minute instead of 1.4 s.
+- **Cost:** a transfer from a peer that goes silent within a minute of congestion fails after 4 s instead of 1.4 s ([at first a minute](bug-congested-session-outlasts-peer.md)).
 - **Tests:** `TestSnapshotOnLinkThatDelaysPings`, `TestStreamOnACongestedLinkOutlastsAPause`, `TestChunkDeadlineFollowsProgress`,
   `TestFlappingVoterRestartsASnapshotFetchOnlyOnce` and `transport/congestion_test.go`. A slow `memnet` link now delivers every 100 ms, as a real one does.
   Its former 2 s without a byte cannot be told from a dead peer.

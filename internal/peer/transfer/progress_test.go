@@ -155,22 +155,38 @@ func TestSnapshotOnLinkThatDelaysPings(t *testing.T) {
 	})
 }
 
-// The partition stands for a stream's retransmission timeouts. The pieces exceed the connection's buffer, so the source waits too.
+// The sleeps stand for one stream's retransmission timeouts, while pings arrive. The large pieces exceed the connection's buffer, so the source waits too.
 func TestStreamOnACongestedLinkOutlastsAPause(t *testing.T) {
 	runOnMemnet(t, 2, nil, func(t *testing.T, c *testCluster) {
 		piece := &pb.SnapshotPiece{Keys: []*pb.KeyRecord{{Digest: generateData(1, 3*mib)}}}
+		const pieceTime, pauseTime = 24 * time.Second, 2 * peerTimeout
 		c.nodes[1].sendSnapshot = func(_ context.Context, _ *pb.SnapshotRequest, send func(*pb.SnapshotPiece) error) error {
-			return errors.Join(send(piece), send(piece), send(&pb.SnapshotPiece{State: &pb.GroupState{}}))
+			err := send(piece)
+			time.Sleep(pieceTime + pauseTime)
+			c.network.SetBandwidth("host1", 0) // Pings must not queue behind the bytes that the receiver does not read.
+			return errors.Join(err, send(&pb.SnapshotPiece{AfterSequence: 1}), send(piece), send(piece), send(&pb.SnapshotPiece{State: &pb.GroupState{}}))
 		}
 		c.network.SetBandwidth("host1", 128<<10)
+		require.NoError(t, c.nodes[2].FetchSnapshot(t.Context(), 1, &pb.SnapshotRequest{}, false, false, func(received *pb.SnapshotPiece) error {
+			if received.AfterSequence == 1 {
+				time.Sleep(pauseTime)
+			}
+			return nil
+		}))
+	})
+}
+
+func TestFetchOnACongestedLinkLeavesAFailedSource(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		manifest, n := stageWithoutStore3(t, c, 1, generateData(1, 3*mib)), c.nodes[3]
+		c.network.SetBandwidth("host1", 128<<10)
 		result := make(chan error, 1)
-		go func() {
-			result <- c.nodes[2].FetchSnapshot(t.Context(), 1, &pb.SnapshotRequest{}, false, false, func(*pb.SnapshotPiece) error { return nil })
-		}()
-		advanceTime(5 * time.Second)
-		c.network.Partition("host1", "host2")
-		advanceTime(2 * peerTimeout)
-		c.network.Heal()
-		require.NoError(t, <-result)
+		go func() { result <- n.Fetch(t.Context(), testGroupID, manifest, []uint64{1}, true) }()
+		advanceTime(peerTimeout)
+		require.Empty(t, result)
+		c.network.Partition("host1", "host3")
+		partitionTime := time.Now()
+		require.Error(t, <-result)
+		require.Less(t, time.Since(partitionTime), 5*time.Second)
 	})
 }

@@ -26,11 +26,15 @@ const (
 	congestionTicks = int32(CongestedTimeout / pingInterval)
 	// CongestedTimeout is how long a connection on a congested link may be silent. It covers several of TCP's retransmission timeouts.
 	CongestedTimeout = time.Minute
+	// maxInactiveTicks is how long all connections of a peer on a congested link may be silent together. The peer has then failed or is cut off.
+	maxInactiveTicks = int32(4 * time.Second / pingInterval)
 )
 
 // congestionMonitor measures the Raft and bulk connections of one peer, in both directions.
 type congestionMonitor struct {
 	remainingTicks atomic.Int32
+	// inactiveTicks counts the consecutive ticks without a ping or a moved byte, up to maxInactiveTicks.
+	inactiveTicks atomic.Int32
 
 	mu sync.Mutex
 	// samples holds each connection's traffic at the last tick, or nil if that tick did not measure it.
@@ -51,7 +55,8 @@ func (m *congestionMonitor) addConn(conn net.Conn) (remove func()) {
 	}
 }
 
-func (m *congestionMonitor) handleTick(arePingsLate bool) {
+// handleTick samples the connections if arePingsLate. hasPing means that a ping or a reply has arrived since the last tick.
+func (m *congestionMonitor) handleTick(arePingsLate, hasPing bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	movedBytes := uint64(0)
@@ -62,6 +67,11 @@ func (m *congestionMonitor) handleTick(arePingsLate bool) {
 		} else if previous != nil {
 			m.samples[conn] = nil
 		}
+	}
+	if hasPing || movedBytes > 0 {
+		m.inactiveTicks.Store(0)
+	} else if m.inactiveTicks.Load() < maxInactiveTicks {
+		m.inactiveTicks.Add(1)
 	}
 	if movedBytes >= minMovedBytes {
 		m.remainingTicks.Store(congestionTicks)
@@ -84,7 +94,7 @@ func countMovedBytes(previous, current *pacing.Traffic) uint64 {
 
 // explainsSilence reports whether a session stays after silentTime without a ping.
 func (m *congestionMonitor) explainsSilence(silentTime time.Duration) bool {
-	return m.isCongested() && silentTime <= CongestedTimeout
+	return m.isCongested() && silentTime <= CongestedTimeout && m.inactiveTicks.Load() < maxInactiveTicks
 }
 
 func (m *congestionMonitor) isCongested() bool { return m.remainingTicks.Load() > 0 }

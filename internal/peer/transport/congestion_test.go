@@ -82,3 +82,22 @@ func TestPingReplyWaitsForACongestedLink(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// A session that outlasted the partition would wait for TCP's retransmission backoff afterwards.
+func TestPartitionEndsTheSessionsOfACongestedLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, a, b := startPair(t)
+		network.SetBandwidth("host1", 32<<10)
+		require.True(t, a.Send(2, make([]byte, 1<<20)))
+		advanceTime(10 * time.Second)
+		network.Partition("host1", "host2")
+		advanceTime(5 * time.Second)
+		peers := []*peer{a.getOrCreatePeer(2), b.getOrCreatePeer(1)}
+		for _, p := range peers {
+			require.True(t, p.congestion.isCongested())
+			require.Nil(t, p.session.Load())
+		}
+		advanceTime(inboundSessionTimeout)
+		require.False(t, peers[0].inbound.hasSession() || peers[1].inbound.hasSession())
+	})
+}

@@ -130,7 +130,8 @@ func (p *peer) handleTick() {
 		p.suspect(fmt.Errorf("no round trip for %v", suspectTimeout))
 	}
 	inboundSilentTime := time.Duration(p.inboundSilentTicks.Add(1)) * pingInterval
-	p.congestion.handleTick(silentTime >= latePingTime || (inboundSilentTime >= latePingTime && p.inbound.hasSession()))
+	arePingsLate := silentTime >= latePingTime || (inboundSilentTime >= latePingTime && p.inbound.hasSession())
+	p.congestion.handleTick(arePingsLate, min(silentTime, inboundSilentTime) <= pingInterval)
 	s := p.session.Load()
 	switch {
 	case s == nil:
