@@ -8,3 +8,4 @@
 
 An independent model tester of this fix found that a rerun with fewer pipes counted rows twice, because the descriptor's number is the name. Such a pipe must now be the only input:
 `TestImportRefusesAnUnnamedPipeBesideOtherInputs`.
+Another found that a single pipe can get another descriptor too, so all have one name: `TestUnnamedPipeHasOneNameAtEachDescriptor`.

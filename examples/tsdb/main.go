@@ -126,7 +126,7 @@ func runImport(ctx context.Context, root *keyRange, args []string) error {
 	pathsByName := make(map[string]string)
 	for _, path := range flags.Args() {
 		name := filepath.Base(path)
-		if directory := filepath.Dir(path); flags.NArg() > 1 && (directory == "/dev/fd" || directory == "/proc/self/fd") {
+		if flags.NArg() > 1 && isUnnamedPipe(path) {
 			return fmt.Errorf("%q has no stable name: import it alone, with a --job-id of its own", path)
 		}
 		if other, ok := pathsByName[name]; ok {

@@ -456,3 +456,8 @@ func TestImportRefusesAnUnnamedPipeBesideOtherInputs(t *testing.T) {
 	err := runImport(t.Context(), nil, []string{"--job-id", "night", "/dev/fd/6200", "/dev/fd/6300"})
 	require.ErrorContains(t, err, "has no stable name")
 }
+
+func TestUnnamedPipeHasOneNameAtEachDescriptor(t *testing.T) {
+	require.Equal(t, inputFile{path: "/dev/fd/63"}.getName(), inputFile{path: "/dev/fd/62"}.getName())
+	require.Equal(t, "62", inputFile{path: "night/62"}.getName())
+}

@@ -35,6 +35,18 @@ func (r *keyRange) write(ctx context.Context, points []point) error {
 // inputFile is a CSV file and its copy. Each range reads the copy, because a pipe can be read only once, and a file can change.
 type inputFile struct{ path, copyPath string }
 
+func isUnnamedPipe(path string) bool {
+	return filepath.Dir(path) == "/dev/fd" || filepath.Dir(path) == "/proc/self/fd"
+}
+
+// getName gives every unnamed pipe the number of bash's first one, because a rerun can get another descriptor.
+func (f inputFile) getName() string {
+	if isUnnamedPipe(f.path) {
+		return "63"
+	}
+	return filepath.Base(f.path)
+}
+
 // copyInputs copies the files at paths into directory.
 func copyInputs(paths []string, directory string) ([]inputFile, error) {
 	inputs := make([]inputFile, len(paths))
@@ -71,7 +83,7 @@ func (r *keyRange) importFiles(ctx context.Context, jobID string, inputs []input
 			return fmt.Errorf("convert %s: %w", input.path, err)
 		} else if hasPoints {
 			options := []client.AppendOption{client.WithMetadata([]byte(tableRecord))}
-			files = append(files, client.ImportFile{Group: r.group, Path: tablePath, Name: filepath.Base(input.path), Options: options})
+			files = append(files, client.ImportFile{Group: r.group, Path: tablePath, Name: input.getName(), Options: options})
 			sources[tablePath] = input
 		}
 	}
