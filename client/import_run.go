@@ -33,8 +33,6 @@ type groupRun struct {
 	hasFailed  bool
 	// isChecking is set while a check or a probe runs, which owns groupPlan.
 	isChecking bool
-	// hasStoreTimeout is set if an object store has failed the latest check after more than electionTime.
-	hasStoreTimeout bool
 	// isReady is set while the group is in the scheduler's list of that name.
 	isReady bool
 	// isStalled belongs to the stallTracker.

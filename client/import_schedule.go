@@ -133,7 +133,7 @@ func (s *importScheduler) startChecks() {
 		}
 		s.checkingCount++
 		g.isChecking, g.queryRefusal = true, s.stalls.checkGroup(g.group, true)
-		timeoutCount, startTime := g.queryTimeoutCount, time.Now()
+		timeoutCount := g.queryTimeoutCount
 		go func() {
 			var err error
 			if g.checkCount > 0 {
@@ -146,7 +146,6 @@ func (s *importScheduler) startChecks() {
 				if g.queryTimeoutCount > timeoutCount && g.group != nil {
 					s.stalls.recordCheckTimeout(g.group)
 				}
-				g.hasStoreTimeout = errors.Is(err, ErrStoreUnavailable) && time.Since(startTime) > electionTime
 				s.finishCheck(g, err)
 			}
 		}()
@@ -195,9 +194,9 @@ func (s *importScheduler) releaseHold() {
 	}
 }
 
-// mayBeElecting is false after a query or an object store has timed out, which takes as long as electionTime.
+// mayBeElecting is false after a query has timed out, which takes as long as electionTime.
 func (g *groupRun) mayBeElecting() bool {
-	return g.queryTimeoutCount == 0 && !g.hasStoreTimeout && g.outage.mayBeElection(g.group)
+	return g.queryTimeoutCount == 0 && g.outage.mayBeElection(g.group)
 }
 
 func (s *importScheduler) startFiles() {

@@ -32,7 +32,7 @@ func TestUnattendedImport(t *testing.T) {
 	f.run("StalledSource", testStalledSourceDelaysNoOtherGroup)
 	f.run("EndOfContext", testImportReportsEndOfContextDuringOutage)
 	f.run("Close", testCloseEndsImport)
-	f.run("InspectionTimeout", testImportWaitsForOneInspectionTimeout)
+	f.run("SlowFailedInspection", testImportSendsNothingBeforeItRetriesASlowCheck)
 	f.run("UnansweredInspection", testUnansweredInspectionDelaysNoOtherGroup)
 	f.run("Rate", testImportRate)
 	f.run("MaxBytes", testImportWaitsForConsumer)
@@ -286,9 +286,10 @@ func importBesideUnavailableObject(f *fixture, timeout time.Duration, onStat fun
 	return results[0].Err
 }
 
-func testImportWaitsForOneInspectionTimeout(t *testing.T, f *fixture) {
+// The retry may find a missing object, after which nothing may have been sent.
+func testImportSendsNothingBeforeItRetriesASlowCheck(t *testing.T, f *fixture) {
 	var statCount atomic.Int64
-	require.NoError(t, importBesideUnavailableObject(f, 30*time.Second, func(ctx context.Context) {
+	require.Error(t, importBesideUnavailableObject(f, 6*time.Second, func(ctx context.Context) {
 		if statCount.Add(1) == 1 {
 			time.Sleep(3100 * time.Millisecond) // This exceeds electionTime.
 		} else {

@@ -5,3 +5,6 @@
 - **Cause:** only the listing of a prefix supplied an ETag.
 - **Fix:** the command inspects each such object when it is first found saved, and again whenever its group would be complete. An object that it cannot inspect is not compared, because the command must work without the sources. A repeated request does not restart `--timeout`.
 - **Test:** `TestImportJob/StatusOfNewObject`.
+
+An independent model tester of this fix found that one 503 still gave `saved`, and that `--wait` kept the size of a deleted object as a conflict. A 429 or 5xx now gives `unknown`,
+and a 404 clears the size; the same test covers both. A store that does not answer at all delays the result by 20 s.

@@ -43,6 +43,7 @@ func TestImportJob(t *testing.T) {
 		"RemainingCopiedID": testImportRemainingKeepsIDAmbiguous,
 		"RemainingDotKey":   testImportRemainingWithParentElementsInKey,
 		"StatusOfTwoRows":   testImportStatusOfFileListedTwice,
+		"FileWithTwoRows":   testImportResumesBesideAFileWithTwoRows,
 		"StatusOfNewObject": testImportStatusOfChangedObject,
 		"RemainingOfLinks":  testImportAlternatesManifestsOfHardLinks,
 		"Shards":            testImportShards,

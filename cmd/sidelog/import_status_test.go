@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // requireStates requires the offset of each saved file of a manifest, and the state of each other one.
@@ -189,8 +190,8 @@ func testImportStatusOfChangedObject(f importFixture) {
 	letter.Store("A")
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		content := letter.Load().(string)
-		if content == "" {
-			writer.WriteHeader(http.StatusNotFound)
+		if status := map[string]int{"": http.StatusNotFound, "busy": http.StatusServiceUnavailable}[content]; status != 0 {
+			writer.WriteHeader(status)
 			return
 		}
 		writer.Header().Set("ETag", `"`+content+`"`)
@@ -207,6 +208,22 @@ func testImportStatusOfChangedObject(f importFixture) {
 	waiter, _ := f.startWaiter(url)
 	letter.Store("A")
 	require.NoError(f.t, waitForExit(f.t, waiter))
+	letter.Store("busy")
+	f.requireStates("unknown", "manifest.csv", url)
+	letter.Store("longer")
+	waiter, _ = f.startWaiter(url)
 	letter.Store("")
+	require.NoError(f.t, waitForExit(f.t, waiter), "the size of a deleted object is outdated")
 	f.requireStates("0", "manifest.csv", url)
+}
+
+func testImportResumesBesideAFileWithTwoRows(f importFixture) {
+	f.writeFiles("b/q=B", "c/q=C")
+	f.requireManifestImport("B", "b/q first")
+	command := f.newCommand(append([]string{"import"}, f.writeManifest("manifest.csv", "b/q first", "c/", "b/")...)...)
+	output, violation := command.CombinedOutput()
+	if violation != nil {
+		require.Contains(f.t, string(output), "may have changed")
+	}
+	knownbug.ExpectFailure(f.t, "A file with both an `id` row and a directory row can put an unsaved file of its name in conflict", violation)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
@@ -124,9 +125,11 @@ func (c *importStatusCommand) inspectObjects(ctx context.Context, g *jobGroup, r
 				defer c.watchdog.suspend()() // A repeated request is no progress.
 			}
 			if !isCached || refreshesAll {
-				if current, err := c.inspectObject(ctx, file.path); err == nil {
+				if current, err := c.inspectObject(ctx, file.path); err == nil || errors.Is(err, fs.ErrNotExist) {
 					info = current
 					g.objectInfos.Store(file.path, info)
+				} else if s3source.IsBusy(err) {
+					g.results[index].Duplicate, g.results[index].Err = false, api.Refusedf(api.Code_CODE_UNAVAILABLE, "compare the saved record with its source: %v", err)
 				}
 			}
 			file.objectVersion, file.listedBytes = sourceid.HashETag(info.Version), info.SizeBytes

@@ -205,6 +205,12 @@ func (r *request) Close() (err error) {
 	return err
 }
 
+// IsBusy reports whether the store has answered with a status that may pass, such as 429 or 503.
+func IsBusy(err error) bool {
+	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
+	return hasResponse && response.HTTPStatusCode() != 0 && errors.Is(err, client.ErrStoreUnavailable)
+}
+
 // convertError marks the errors that may pass.
 func (r *request) convertError(err error) error {
 	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
