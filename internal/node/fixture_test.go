@@ -17,7 +17,9 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/clock"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement"
+	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/testing/memnet"
 )
 
@@ -183,6 +185,10 @@ func checkFixtureGroups(t *testing.T, c *testCluster, records [][]byte, inlineBy
 		Group: "events", GroupId: 2, FirstOffset: 2, NextOffset: 7, InlineBytes: inlineBytes, SideBytes: 1_080_000, LogSizeBytes: 1_080_000 + inlineBytes, SideFileCount: 1,
 		Epoch: 5, Cursors: []*api.Cursor{{Name: "reader", Offset: 4}}, Snapshot: &api.Snapshot{Offset: 5, CoversBefore: 3}, Retention: &api.Retention{MaxBytes: 1 << 25},
 		SettingVersion: settingVersion,
+	}
+	// The cluster of an earlier format may have activated version 4 by now.
+	if settingVersion == nil && status.SettingVersion != nil && leader.GetClusterVersion() >= pb.ClusterVersion4 {
+		expected.SettingVersion = new(replica.ComputeVersionBase(2))
 	}
 	require.Equal(t, expected.String(), status.String())
 	page, err := leader.Read(t.Context(), &api.ReadRequest{Group: "events", FromOffset: 2})
