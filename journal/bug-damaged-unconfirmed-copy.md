@@ -7,3 +7,5 @@
 - **Not changed:** the same tester found that a copy from before cluster version 4 whose end is damaged counts as unconfirmed, although its group had lost nothing.
   Neither a record nor a token can show that, so the behaviour stays, and the manual now lists the case.
 - **Test:** `TestPruneKeepsTheIntactPredecessorOfADamagedUnconfirmedCopy`.
+
+A second tester found the same loss with `--keep-last 2`, where the unconfirmed copy stays in a whole generation. `prune` now reads the lists of those too; the same test covers it.

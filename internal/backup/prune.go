@@ -153,6 +153,9 @@ func (p *pruner) planRemovals() error {
 		default:
 			p.kept = append(p.kept, generation)
 			p.addReferences(generation)
+			if reduced, err := p.readReducedManifest(number); reduced != nil || err != nil {
+				p.keepReduced(cmp.Or(reduced, generation))
+			}
 		}
 	}
 	slices.Sort(p.result.Generations)

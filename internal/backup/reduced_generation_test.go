@@ -50,13 +50,15 @@ func TestPruneKeepsTheIntactPredecessorOfADamagedUnconfirmedCopy(t *testing.T) {
 		f.appendRecords(lost, 1, minSegmentBytes)
 		f.saveGroups()
 	}
-	require.NoError(t, lost.Delete(t.Context(), true))
+	f.truncateGroup(lost, 2)
 	f.saveGroups()
 	saved := f.markUnconfirmed(2, "lost")
 	f.flipLastBit(filepath.Join(f.getDataPath(lost.ID()), formatDataFileName(saved.Segments[1].Digest, segmentSuffix)))
 
-	_, err := f.Prune(t.Context(), PrunePolicy{KeepLast: 1})
-	require.ErrorContains(t, err, "generation 1 has an intact one")
+	for _, keptCount := range []int{1, 2} {
+		_, err := f.Prune(t.Context(), PrunePolicy{KeepLast: keptCount})
+		require.ErrorContains(t, err, "generation 1 has an intact one")
+	}
 	result, err := f.Prune(t.Context(), PrunePolicy{KeepLast: 1, AcceptReplaced: true})
 	require.NoError(t, err)
 	require.Equal(t, []uint64{1, 2}, result.Generations)
