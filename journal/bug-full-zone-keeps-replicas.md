@@ -9,3 +9,4 @@
 An independent model tester of this fix found two regressions. Up to 16 groups left for one missing MiB, and they returned as soon as the node was below 80%, so a node with
 few inodes or a shared file system was refilled without end. Now one group leaves at a time, a return respects the reported reserve, and its wait doubles from a minute to an hour.
 Test: `TestFewReplicasLeaveAndReenterAZoneWithoutInodes`.
+A second tester found the same loop for a learner that fills the node, which now starts that wait too: `TestReturnsToAZoneThatFillItAsALearnerBecomeRare`.

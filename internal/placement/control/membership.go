@@ -53,6 +53,9 @@ func (c *Controller) repairTarget(g *group) {
 			target = c.allocator.ReplaceExcluding(g.target, s.record.Id, func(storeID uint64) bool { return c.stores[storeID].lacksPayloadSpace() || isTooSmall(storeID) })
 		}
 		if target != nil {
+			if s.live && s.refusesImports() && !catalog.IsVoter(g.config, s.record.Id) {
+				s.disk.delayZoneReturn(c.now)
+			}
 			c.setTarget(g, target)
 		}
 	}
@@ -99,7 +102,12 @@ func (g *group) lacksPayloadQuorum() bool {
 func (c *Controller) resizeMetaGroup() {
 	meta := c.groups[catalog.MetaGroupID]
 	replicaCount := 3
-	losesZoneSurvival := c.allocator.CanSurviveZoneLoss(replicaCount) && !c.allocator.CanSurviveZoneLoss(allocator.MaxReplicaCount)
+	// isWorseThanThree reports whether five voters have a majority in one zone that three could avoid.
+	isWorseThanThree := func(target []uint64) bool {
+		return len(target) == allocator.MaxReplicaCount && c.allocator.CanSurviveZoneLoss(minReplicaCount) &&
+			slices.ContainsFunc(target, func(storeID uint64) bool { return c.countVotersInZone(target, storeID) > len(target)/2 })
+	}
+	losesZoneSurvival := isWorseThanThree(meta.target) && !c.allocator.CanSurviveZoneLoss(allocator.MaxReplicaCount)
 	// A recovered meta group starts with one voter, and must not wait for five live stores.
 	if c.countInService() >= allocator.MaxReplicaCount && len(meta.target) >= replicaCount && !losesZoneSurvival && !c.isMetaDecommissioningBlocked() {
 		replicaCount = allocator.MaxReplicaCount
@@ -110,7 +118,7 @@ func (c *Controller) resizeMetaGroup() {
 	target := c.allocator.Resize(meta.target, replicaCount)
 	// A learner on a full store would leave the group with four voters at most.
 	lacksSpace := replicaCount == allocator.MaxReplicaCount && slices.ContainsFunc(target, func(storeID uint64) bool { return !meta.hasSpaceOn(c.getOrAddStore(storeID)) })
-	if c.countLive(target) == replicaCount && !lacksSpace {
+	if c.countLive(target) == replicaCount && !lacksSpace && !isWorseThanThree(target) {
 		c.setTarget(meta, target)
 	}
 }

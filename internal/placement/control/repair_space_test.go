@@ -224,3 +224,23 @@ func TestFewReplicasLeaveAndReenterAZoneWithoutInodes(t *testing.T) {
 	require.Positive(t, s.actionCounts[metapb.Action_KIND_REMOVE])
 	require.Less(t, s.actionCounts[metapb.Action_KIND_REMOVE], 40)
 }
+
+func TestReturnsToAZoneThatFillItAsALearnerBecomeRare(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 4)
+	for _, node := range s.nodes {
+		node.capacityBytes = 62 << 30
+	}
+	groupID, full := s.createGroups(1)[0], s.nodes[1]
+	s.growGroup(groupID, 10<<20)
+	full.capacityBytes = 10 << 30
+	clear(s.actionCounts)
+	for endTime := s.now.Add(time.Hour); s.now.Before(endTime); s.step() {
+		if full.status.Space = "ok"; len(full.listUserGroups()) > 0 {
+			full.status.Space = "imports-refused"
+		}
+		s.groups[groupID].isCopyStuck = slices.Contains(s.controller.groups[groupID].target, full.status.StoreId)
+	}
+	require.Greater(t, s.actionCounts[metapb.Action_KIND_REMOVE], 1)
+	require.Less(t, s.actionCounts[metapb.Action_KIND_REMOVE], 40)
+}

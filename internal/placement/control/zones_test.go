@@ -327,5 +327,17 @@ func TestMetaGroupShrinksRatherThanPutItsMajorityInOneZone(t *testing.T) {
 		s.run(10 * time.Minute)
 		require.Equal(t, map[string]int{"0": 1, "1": 1, "2": 1}, s.countVotersByZone(meta), "isFull=%t", isFull)
 		require.NotContains(t, catalog.ListVoters(meta.config), s.nodes[1].status.StoreId)
+		s.restartController()
+		s.run(time.Minute)
+		require.Len(t, meta.config.Members, 3, "isFull=%t", isFull)
 	}
+}
+
+func TestMetaGroupKeepsFiveVotersThatSurviveAZoneBesideAFullNode(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 5)
+	s.run(time.Minute)
+	s.nodes[1].status.Space = "imports-refused"
+	s.run(time.Minute)
+	require.Len(t, s.groups[catalog.MetaGroupID].config.Members, 5)
 }
