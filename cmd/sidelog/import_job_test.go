@@ -43,6 +43,8 @@ func TestImportJob(t *testing.T) {
 		"RemainingCopiedID": testImportRemainingKeepsIDAmbiguous,
 		"RemainingDotKey":   testImportRemainingWithParentElementsInKey,
 		"StatusOfTwoRows":   testImportStatusOfFileListedTwice,
+		"IDBesideSkipped":   testImportRemainingIDBesideSkippedCopy,
+		"CopyBesideSibling": testImportCopyBesideEqualSibling,
 		"FileWithTwoRows":   testImportResumesBesideAFileWithTwoRows,
 		"StatusOfNewObject": testImportStatusOfChangedObject,
 		"RemainingOfLinks":  testImportAlternatesManifestsOfHardLinks,

@@ -227,3 +227,26 @@ func testImportResumesBesideAFileWithTwoRows(f importFixture) {
 	}
 	knownbug.ExpectFailure(f.t, "A file with both an `id` row and a directory row can put an unsaved file of its name in conflict", violation)
 }
+
+func testImportRemainingIDBesideSkippedCopy(f importFixture) {
+	f.writeFiles("old/p=A", "old/s/p=A", "new/s/p=A")
+	f.requireImport("old --job-id=j", "AA")
+	remaining := filepath.Join(f.root, "remaining.csv")
+	args := append([]string{"import", "--skip-ambiguous", "--keep-going", "--remaining", remaining}, f.writeManifest("manifest.csv", "new/s/p first", "new/p second")...)
+	f.requireFailure("new/p", args...)
+	f.writeFiles("new/p=A")
+	f.run("import", "--skip-ambiguous", "--manifest", remaining)
+	f.requireLog("AA")
+}
+
+func testImportCopyBesideEqualSibling(f importFixture) {
+	f.writeFiles("a/s/p=A", "b/s/p=A", "new/s/p=A")
+	f.requireImport("a b --job-id=j", "AA")
+	f.remove("b")
+	_, _, _ = f.tryRun(f.buildArgs("a/s/p new/s/p --job-id=j")...) // A refusal as ambiguous would be right.
+	var violation error
+	if recordCount := f.getGroupStatus(f.group).NextOffset; recordCount != 2 {
+		violation = fmt.Errorf("the group has %d records, expected 2", recordCount)
+	}
+	knownbug.ExpectFailure(f.t, "A copy of a saved file is saved again if an equal saved file of its name is listed beside it", violation)
+}

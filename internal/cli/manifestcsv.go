@@ -214,8 +214,10 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 		return quoteField(path)
 	}
 	savedOffsets, hasSavedWithoutSHA256 := map[string][]client.OffsetRange{}, map[string]bool{}
+	hasSkippedAmbiguous := map[string]bool{}
 	for index, result := range results {
 		group := files[index].group
+		hasSkippedAmbiguous[group] = hasSkippedAmbiguous[group] || (result.Err == nil && result.IsAmbiguous)
 		if result.Err == nil && files[index].sha256 == nil {
 			hasSavedWithoutSHA256[group] = true
 		}
@@ -241,13 +243,16 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 				hasUncertainCopy = result.Copy != nil && (hasSavedWithoutSHA256[file.group] || file.savedOffsets != nil)
 			}
 			// Without a copy index, a file with an ID keeps the aliases that find the records of the saved files.
+			newOffsets := savedOffsets[file.group]
 			if file.id != "" && cmp.Or(result.Copy, file.copyIndex) == nil && !result.IsBlocked && !result.IsAmbiguous {
-				hasUncertainCopy = true
+				if hasUncertainCopy = true; hasSkippedAmbiguous[file.group] {
+					newOffsets = nil // The record that an ambiguous file got may be this file's.
+				}
 			}
 			if results == nil || result.Err != nil {
 				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s,%s,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
 					quoteField(file.id), quoteField(jobID), formatOptional(file.epoch), formatPath(file.directory), formatOptional(cmp.Or(result.Copy, file.copyIndex)),
-					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath), formatSavedOffsets(file, hasUncertainCopy, savedOffsets[file.group]), file.includesHidden)
+					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath), formatSavedOffsets(file, hasUncertainCopy, newOffsets), file.includesHidden)
 			}
 		}
 		return writer.Flush()
