@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -43,7 +44,10 @@ func requireAllServed(t *testing.T, count int, runClient func() error) {
 // A node whose commits are slower than its peers' hands over its leaderships, and forwards no call of dialWith.
 func (c *budgetCluster) followRedirect(request *api.AppendRequest, err error) error {
 	if api.GetCode(err) == api.Code_CODE_NOT_LEADER {
-		_, err = c.group.AppendBatch(c.t.Context(), request.Records)
+		// The Go client would retry CODE_OVERLOADED, which these tests forbid.
+		conn := c.dial(cmp.Or(api.AsError(err).LeaderAddress, c.leader))
+		defer conn.Close()
+		_, err = api.NewLogClient(conn).Append(c.t.Context(), request)
 	}
 	return err
 }
