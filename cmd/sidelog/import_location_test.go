@@ -33,6 +33,7 @@ func TestImportLocation(t *testing.T) {
 		"RevertedWithID":      testImportRevertedBytesWithID,
 		"MovedAfterCopy":      testImportMovedOriginalAfterCopy,
 		"NewerThanBackup":     testImportLocationNewerThanBackup,
+		"ReplacedLocation":    testImportAtReplacedLocation,
 		"UnreadInode":         testImportUnreadInode,
 		"FormerPath":          testImportAtFormerPath,
 		"InodeOfOtherFile":    testImportWithInodeOfOtherFile,
@@ -267,6 +268,17 @@ func testImportLocationNewerThanBackup(f importFixture) {
 	f.replaceFile("q", "A")
 	f.requireImport("q --job-id=j", "A")
 	f.run("restore", directory, f.group)
+}
+
+func testImportAtReplacedLocation(f importFixture) {
+	f.importAndRename()
+	f.replaceFile("q", "A")
+	f.requireImport("q --job-id=j", "A")
+	f.writeFiles("p=A")
+	f.requireImport("p --job-id=j", "A")
+	f.remove("p")
+	f.requireRefusal("q --job-id=j", `ambiguous`, "A")
+	f.requireImport("q --job-id=j --skip-ambiguous", "A")
 }
 
 func testImportUnreadInode(f importFixture) {

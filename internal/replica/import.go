@@ -151,6 +151,9 @@ func (q ImportQuery) checkFingerprint(find keyFinder) (*pb.KeyRecord, *api.Impor
 	atSource := q.findByLocation(find, q.deriveSourceLocationKey(), find(deriveKey(keyKindImportSource, q.JobID, q.File.Source)))
 	saved := q.preferSameBytes(q.findByFingerprint(find), atSource)
 	if saved == nil {
+		saved = q.findByFormerLocation(find)
+	}
+	if saved == nil {
 		return nil, nil
 	}
 	return saved, &api.ImportCheck{

@@ -54,6 +54,16 @@ func (q ImportQuery) findByLocation(find keyFinder, hash []byte, latest *pb.KeyR
 	return saved
 }
 
+// findByFormerLocation returns the record that was once reported for the path, inode and bytes of a file without an ID, or nil.
+// Another location has replaced that one, so the importer treats the file as ambiguous instead of saving it again.
+func (q ImportQuery) findByFormerLocation(find keyFinder) *pb.KeyRecord {
+	saved := find(q.deriveInodeLocationKey())
+	if saved == nil || q.File.NameIsId || len(q.Digest) > 0 && !bytes.Equal(saved.Digest, q.Digest) || !saved.ImportLocation.EqualVT(q.makeLocation()) {
+		return nil
+	}
+	return saved
+}
+
 // describeLocation sets check.LastLocation and check.LacksLocation. saved is the record of check, or nil.
 func (q ImportQuery) describeLocation(find keyFinder, saved *pb.KeyRecord, check *api.ImportCheck) {
 	if saved != nil && q.File.EntryFingerprint != 0 {
