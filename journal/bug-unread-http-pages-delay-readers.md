@@ -11,3 +11,6 @@
 **Cost.** A client that pauses in a response of under 4 MiB now meets the idle timeout and the eviction, as in a larger one.
 
 **Test.** `server.TestUnreadHTTPPageBlocksTheNextRequestOfItsConnection`.
+
+An independent model tester of this fix found that slow, steady readers of responses under 4 MiB now share the limits of larger ones: 181 of 400 readers at 32 KiB/s were reset under memory pressure,
+and readers at 2 KiB/s timed out. The fix stays, because before it one client could delay all others. The changelog states both rates.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -268,4 +269,44 @@ func TestTwoFullFollowersOfFiveCompleteAMajority(t *testing.T) {
 		c.nodes[1].stop()
 		require.NoError(t, g.tryTruncation(119))
 	})
+}
+
+func TestFullFollowerRefusesTheSnapshotKeysOfALargeState(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroup(), c.nodes[2]
+		g.appendRecords([]byte("record"))
+		follower.useCapUpToLevel(disk.SpaceExhausted)
+		follower.files.GetAccount().AddSideBytes(512 << 10)
+		g.appendKeys(0, 1200)
+		for index := range 200 {
+			g.setCursor(fmt.Sprint(strings.Repeat("c", 100), index), 1200)
+		}
+		g.truncateBefore(1199)
+		time.Sleep(10 * time.Second)
+		var violation error
+		if keyCount := g.countStoredKeys(follower); keyCount != 0 {
+			violation = fmt.Errorf("the follower stored %d keys although no quorum needed it", keyCount)
+		}
+		knownbug.ExpectFailure(t, "A full follower spends its reserve on the keys of a group with over 16 KiB of cursors and producers", violation)
+	}, withSmallMemTables)
+}
+
+func TestFullFollowerResumesAnInterruptedFetchOfSnapshotKeys(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroupWithMissedKeys(1200), c.nodes[2]
+		account := follower.files.GetAccount()
+		for account.HasQuorumRoom(1<<20, 0) {
+			account.ChargeQuorumRoom(64 << 10)
+		}
+		c.network.SetDelay(20 * time.Millisecond)
+		c.nodes[1].stop()
+		for deadline := time.Now().Add(time.Minute); account.HasQuorumRoom(512<<10, 0); time.Sleep(time.Millisecond) {
+			require.True(t, time.Now().Before(deadline), "the fetch does not start")
+		}
+		c.nodes[0].restart()
+		time.Sleep(20 * time.Second)
+		knownbug.ExpectFailure(t, "After an interrupted fetch, a full follower can refuse keys that fit", g.tryTruncation(1200))
+	}, withSmallMemTables)
 }
