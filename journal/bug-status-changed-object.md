@@ -8,3 +8,4 @@
 
 An independent model tester of this fix found that one 503 still gave `saved`, and that `--wait` kept the size of a deleted object as a conflict. A 429 or 5xx now gives `unknown`,
 and a 404 clears the size; the same test covers both. A store that does not answer at all delays the result by 20 s.
+A second tester found that the scan after a 503, and a request that `--timeout` ended, gave `saved` too. Both now stay `unknown` until an answer; the same test covers them.

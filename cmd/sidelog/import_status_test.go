@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
@@ -190,6 +191,12 @@ func testImportStatusOfChangedObject(f importFixture) {
 	letter.Store("A")
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		content := letter.Load().(string)
+		if next, isBusyOnce := strings.CutPrefix(content, "busy, then "); isBusyOnce {
+			content = "busy"
+			letter.Store(next)
+		} else if content == "silent" {
+			<-request.Context().Done()
+		}
 		if status := map[string]int{"": http.StatusNotFound, "busy": http.StatusServiceUnavailable}[content]; status != 0 {
 			writer.WriteHeader(status)
 			return
@@ -210,6 +217,11 @@ func testImportStatusOfChangedObject(f importFixture) {
 	require.NoError(f.t, waitForExit(f.t, waiter))
 	letter.Store("busy")
 	f.requireStates("unknown", "manifest.csv", url)
+	letter.Store("busy, then B")
+	output, progress, _ := f.tryRun(append([]string{"import-status", "--list", "--wait", "--timeout=5s"}, f.writeManifest("manifest.csv", url, "absent")...)...)
+	assert.NotContains(f.t, output+progress, "1 of 2 files are saved")
+	letter.Store("busy, then silent")
+	f.requireFailure(`incomplete`, append([]string{"import-status", "--wait", "--timeout=5s"}, f.writeManifest("manifest.csv", url)...)...)
 	letter.Store("longer")
 	waiter, _ = f.startWaiter(url)
 	letter.Store("")

@@ -120,15 +120,16 @@ func (c *importStatusCommand) inspectObjects(ctx context.Context, g *jobGroup, r
 		inspections.Go(func() {
 			defer func() { <-c.inspectionSlots }()
 			cached, isCached := g.objectInfos.LoadOrStore(file.path, client.ObjectInfo{})
-			info := cached.(client.ObjectInfo)
+			info, isKnown := cached.(client.ObjectInfo)
 			if !isCached {
 				defer c.watchdog.suspend()() // A repeated request is no progress.
 			}
-			if !isCached || refreshesAll {
+			if !isCached || !isKnown || refreshesAll {
 				if current, err := c.inspectObject(ctx, file.path); err == nil || errors.Is(err, fs.ErrNotExist) {
 					info = current
 					g.objectInfos.Store(file.path, info)
-				} else if s3source.IsBusy(err) {
+				} else if s3source.IsBusy(err) || ctx.Err() != nil {
+					g.objectInfos.Store(file.path, err)
 					g.results[index].Duplicate, g.results[index].Err = false, api.Refusedf(api.Code_CODE_UNAVAILABLE, "compare the saved record with its source: %v", err)
 				}
 			}

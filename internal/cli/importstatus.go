@@ -243,7 +243,7 @@ type jobGroup struct {
 	locations map[uint64]*pb.KeyRecord
 	// digests holds those of the sources that were read.
 	digests map[sourceKey]*sourceDigests
-	// objectInfos maps the URL of each inspected object to its client.ObjectInfo.
+	// objectInfos maps the URL of each inspected object to its client.ObjectInfo, or to an error that may pass.
 	objectInfos *sync.Map
 
 	// results has one element for each of files. err is that of the latest scan.
