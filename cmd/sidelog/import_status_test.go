@@ -219,7 +219,7 @@ func testImportStatusOfChangedObject(f importFixture) {
 	f.requireStates("unknown", "manifest.csv", url)
 	letter.Store("busy, then B")
 	output, progress, _ := f.tryRun(append([]string{"import-status", "--list", "--wait", "--timeout=5s"}, f.writeManifest("manifest.csv", url, "absent")...)...)
-	assert.NotContains(f.t, output+progress, "1 of 2 files are saved")
+	assert.NotContains(f.t, output+progress, "1 of 2 files")
 	letter.Store("busy, then silent")
 	f.requireFailure(`incomplete`, append([]string{"import-status", "--wait", "--timeout=5s"}, f.writeManifest("manifest.csv", url)...)...)
 	letter.Store("longer")
