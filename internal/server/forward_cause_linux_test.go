@@ -32,7 +32,7 @@ func TestSlowFailureOfALiveLeaderIsReportedAsTheCause(t *testing.T) {
 	t.Parallel()
 	network := &proxiedNetwork{t: t}
 	c := startForwardingCluster(testCaller{t: t}, devcluster.Config{ConfigureNode: network.addProxy})
-	network.refuseTruncation(func() {})
+	network.refuseTruncation(network.refuseAllTruncations)
 	message := c.send("POST", c.outsider.Address, "/v1/groups/g/truncate?before=0", nil).requireRefusal(http.StatusServiceUnavailable, "unavailable")["message"]
 	require.Contains(t, message, "stalled read")
 	require.NotContains(t, message, "reachable leader")
@@ -48,9 +48,18 @@ func TestForwardedTruncationRunsOnAnEntryNodeThatHasTakenOver(t *testing.T) {
 
 // refuseTruncation answers the next forwarded truncation like a leader whose disk hangs, after electionTimeout and beforeAnswer.
 func (n *proxiedNetwork) refuseTruncation(beforeAnswer func()) {
+	n.interceptTruncation(func() {
+		time.Sleep(electionTimeout)
+		beforeAnswer()
+	})
+}
+
+// refuseAllTruncations also covers the attempt that a node relays if one of its links connects late.
+func (n *proxiedNetwork) refuseAllTruncations() { n.interceptTruncation(n.refuseAllTruncations) }
+
+func (n *proxiedNetwork) interceptTruncation(beforeAnswer func()) {
 	const body = `{"code":"unavailable","outcome":"refused","message":"stalled read"}`
 	n.interception.Store(&interception{regexp.MustCompile("^POST /v1/groups/g/truncate"), func() string {
-		time.Sleep(electionTimeout)
 		beforeAnswer()
 		return fmt.Sprintf("HTTP/1.1 503 Service Unavailable\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 	}})
