@@ -185,6 +185,15 @@ func TestDeferredCommandsAboveTheReserveStallNoOtherGroup(t *testing.T) {
 // FUL-4. These entries are larger than the fences of the test above.
 func TestDeferredCursorMovesStallNoOtherGroup(t *testing.T) {
 	t.Parallel()
+	// The stall depends on scheduling, and is absent from about 1 run in 13.
+	var violation error
+	for runCount := 0; runCount < 4 && violation == nil; runCount++ {
+		violation = checkTruncationBesideDeferredCursorMoves(t)
+	}
+	knownbug.ExpectFailure(t, "Cursor moves that a full follower has missed can spend its reserve", violation)
+}
+
+func checkTruncationBesideDeferredCursorMoves(t *testing.T) (violation error) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		current, groups, follower := c.createGroupWithRecord(100_000), c.createGroups(16), c.nodes[2]
 		const moveCount = 300
@@ -200,11 +209,11 @@ func TestDeferredCursorMovesStallNoOtherGroup(t *testing.T) {
 		takeFreeBytes(follower)
 		c.nodes[1].stop()
 		time.Sleep(20 * time.Second)
-		violation := current.tryTruncation(1)
+		violation = current.tryTruncation(1)
 		follower.setFaults(faultfs.Faults{})
 		require.NoError(t, current.tryTruncation(1))
-		knownbug.ExpectFailure(t, "Cursor moves that a full follower has missed can spend its reserve", violation)
 	}, withTinyReserve)
+	return violation
 }
 
 // FUL-2, FUL-4.
