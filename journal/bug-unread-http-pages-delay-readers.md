@@ -13,4 +13,5 @@
 **Test.** `server.TestUnreadHTTPPageBlocksTheNextRequestOfItsConnection`.
 
 An independent model tester of this fix found that slow, steady readers of responses under 4 MiB now share the limits of larger ones: 181 of 400 readers at 32 KiB/s were reset under memory pressure,
-and readers at 2 KiB/s timed out. The fix stays, because before it one client could delay all others. The changelog states both rates.
+and readers at 2 KiB/s timed out. A second tester saw some resets at 64 KiB/s and none at 128 KiB/s.
+The fix stays, because before it one client could delay all others, and the manual of 9e0eb49 allows a reset after 5 s plus 1 s per MiB. The changelog states both rates.
