@@ -102,10 +102,11 @@ func (g *group) lacksPayloadQuorum() bool {
 func (c *Controller) resizeMetaGroup() {
 	meta := c.groups[catalog.MetaGroupID]
 	replicaCount := 3
-	// isWorseThanThree reports whether five voters have a majority in one zone that three could avoid.
+	// isWorseThanThree reports whether five voters lose their majority with one zone, which three could avoid.
 	isWorseThanThree := func(target []uint64) bool {
+		voters := slices.DeleteFunc(slices.Clone(target), func(storeID uint64) bool { return c.isDead(c.getOrAddStore(storeID)) })
 		return len(target) == allocator.MaxReplicaCount && c.allocator.CanSurviveZoneLoss(minReplicaCount) &&
-			slices.ContainsFunc(target, func(storeID uint64) bool { return c.countVotersInZone(target, storeID) > len(target)/2 })
+			slices.ContainsFunc(voters, func(storeID uint64) bool { return len(voters)-c.countVotersInZone(voters, storeID) <= len(target)/2 })
 	}
 	losesZoneSurvival := isWorseThanThree(meta.target) && !c.allocator.CanSurviveZoneLoss(allocator.MaxReplicaCount)
 	// A recovered meta group starts with one voter, and must not wait for five live stores.

@@ -341,3 +341,25 @@ func TestMetaGroupKeepsFiveVotersThatSurviveAZoneBesideAFullNode(t *testing.T) {
 	s.run(time.Minute)
 	require.Len(t, s.groups[catalog.MetaGroupID].config.Members, 5)
 }
+
+func TestMetaGroupSurvivesAZoneAfterAVoterHasDied(t *testing.T) {
+	t.Parallel()
+	s := newZonedSimulation(t, 1, 0, 2, 2, 1)
+	meta, dead := s.groups[catalog.MetaGroupID], s.listZone("1")[1]
+	require.Equal(t, map[string]int{"0": 2, "1": 2, "2": 1}, s.countVotersByZone(meta))
+	s.setUp(dead, false)
+	s.requireNoActions(simulatedDeadAfter / 2)
+	s.run(2 * simulatedDeadAfter)
+	require.Equal(t, map[string]int{"0": 1, "1": 1, "2": 1}, s.countVotersByZone(meta))
+	s.requireConverged()
+	s.restartController()
+	s.requireNoActions(2 * simulatedDeadAfter)
+
+	s.setUp(dead, true)
+	s.run(time.Minute)
+	require.Len(t, s.listLiveVoters(meta), 5)
+
+	// Without the third zone, three voters survive no more than five.
+	s.setUp(s.listZone("2")[0], false)
+	s.requireNoActions(2 * simulatedDeadAfter)
+}
