@@ -18,5 +18,4 @@ An independent model tester of this fix found four more cases:
 | Nodes on a shared file system still filled | The controller derived the unit from the node's own part | Nodes report their reserve |
 | A second copy overfilled a node | A finished copy counted neither as pending nor as used until the next report | It counts until then |
 
-**Open:** the check before a decommissioning packs the largest groups first, and the repair goes by copyset. `TestAcceptedDecommissioningOfLargeGroupsEnds` is expected to fail.
-Applying the check's plan would ignore zones and copysets, and was not tried. Inodes are not counted either.
+The same tester found that [an accepted decommissioning could stop](bug-decommissioning-stops-early.md). Inodes are not counted.

@@ -231,6 +231,11 @@ func (c *Controller) sweep() {
 	for _, g := range c.sweepOrder {
 		g.addPlannedBytes()
 	}
+	for _, s := range c.stores {
+		if s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONING {
+			c.planDecommissioning(s)
+		}
+	}
 	for _, g := range c.sweepOrder {
 		c.completeTarget(g)
 		c.repairTarget(g)

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/storage/disk"
@@ -56,8 +55,9 @@ func (c *Controller) canStartCopy(g *group, s *store) bool {
 }
 
 // hasOutgrownTarget reports whether the copy of g to s has not started, and would not fit even by itself.
+// It waits for the report after a finished copy, most of which the previous report may have included already.
 func (c *Controller) hasOutgrownTarget(g *group, s *store) bool {
-	return catalog.FindMember(g.config, s.record.Id) == nil && g.copyTarget != s && !c.canCopy(g, s, 0) && !c.ignoresSpace(g, s.record.Id)
+	return catalog.FindMember(g.config, s.record.Id) == nil && g.copyTarget != s && s.unreportedBytes == 0 && !c.canCopy(g, s, 0) && !c.ignoresSpace(g, s.record.Id)
 }
 
 // listCopyTargets returns the stores of the target that have no voter yet.
@@ -78,29 +78,4 @@ func (g *group) subtractPlannedBytes() {
 	for _, s := range g.listCopyTargets() {
 		s.plannedBytes -= min(g.sizeBytes, s.plannedBytes)
 	}
-}
-
-// checkRoomWithout refuses to decommission leaving if its replicas do not fit on the other live stores.
-func (c *Controller) checkRoomWithout(leaving *store) error {
-	groups := slices.DeleteFunc(slices.Clone(c.sweepOrder), func(g *group) bool {
-		return g.isDeleted || g.id == catalog.MetaGroupID || !slices.Contains(g.target, leaving.record.Id)
-	})
-	slices.SortStableFunc(groups, func(x, y *group) int { return cmp.Compare(y.sizeBytes, x.sizeBytes) })
-	addedBytes := map[*store]uint64{}
-	getRemainingBytes := func(s *store) int64 { return s.getSpareBytes() - int64(s.plannedBytes+addedBytes[s]) }
-	for _, g := range groups {
-		var emptiest *store
-		for storeID, s := range c.stores {
-			if s.live && s.isInService() && !slices.Contains(g.target, storeID) && (emptiest == nil || getRemainingBytes(s) > getRemainingBytes(emptiest)) {
-				emptiest = s
-			}
-		}
-		if emptiest != nil && !c.canCopy(g, emptiest, emptiest.plannedBytes+addedBytes[emptiest]) {
-			return cmp.Or(c.checkAllLivenessKnown(), error(api.Refusedf(api.Code_CODE_CONFLICT,
-				"cannot decommission node %s: no other node has room left for the %d bytes of group %q; free space or add a node first",
-				leaving.record.Address, g.sizeBytes, g.config.Name)))
-		}
-		addedBytes[emptiest] += g.sizeBytes
-	}
-	return nil
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/metapb"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // newFilledSimulation returns nodes of 8 GiB that are 70% full. They refuse imports from 87.5%.
@@ -193,11 +192,7 @@ func TestAcceptedDecommissioningOfLargeGroupsEnds(t *testing.T) {
 		s.groups[groupID].isCopyStuck = false
 	}
 	s.run(10 * time.Minute)
-	var violation error
-	if len(s.nodes[2].listUserGroups()) > 0 {
-		violation = errors.New("the node still has a replica after 10 minutes")
-	}
-	knownbug.ExpectFailure(t, "A decommissioning that barely fits can stop before its end", violation)
+	require.Empty(t, s.nodes[2].listUserGroups())
 }
 
 // No report says how many side files a node's inodes allow, so only attempts show that the zone is still full.
