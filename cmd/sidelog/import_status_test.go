@@ -191,13 +191,17 @@ func testImportStatusOfChangedObject(f importFixture) {
 	letter.Store("A")
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		content := letter.Load().(string)
-		if next, isBusyOnce := strings.CutPrefix(content, "busy, then "); isBusyOnce {
-			content = "busy"
+		content, next, hasNext := strings.Cut(content, ", then ")
+		if hasNext {
 			letter.Store(next)
-		} else if content == "silent" {
-			<-request.Context().Done()
 		}
-		if status := map[string]int{"": http.StatusNotFound, "busy": http.StatusServiceUnavailable}[content]; status != 0 {
+		switch content {
+		case "silent":
+			<-request.Context().Done()
+		case "closed":
+			panic(http.ErrAbortHandler)
+		}
+		if status := map[string]int{"": http.StatusNotFound, "busy": http.StatusServiceUnavailable, "denied": http.StatusForbidden}[content]; status != 0 {
 			writer.WriteHeader(status)
 			return
 		}
@@ -222,6 +226,14 @@ func testImportStatusOfChangedObject(f importFixture) {
 	assert.NotContains(f.t, output+progress, "1 of 2 files")
 	letter.Store("busy, then silent")
 	f.requireFailure(`incomplete`, append([]string{"import-status", "--wait", "--timeout=5s"}, f.writeManifest("manifest.csv", url)...)...)
+	letter.Store("busy, then closed")
+	f.requireFailure(`incomplete`, append([]string{"import-status", "--wait", "--timeout=5s"}, f.writeManifest("manifest.csv", url)...)...)
+	letter.Store("busy, then denied")
+	waiter, _ = f.startWaiter(url)
+	require.NoError(f.t, waitForExit(f.t, waiter), "the command needs no access to the object")
+	letter.Store("closed, then B")
+	f.requireStates("conflict", "manifest.csv", url)
+	f.requireStates("conflict conflict missing", "manifest.csv", url, url, "absent")
 	letter.Store("longer")
 	waiter, _ = f.startWaiter(url)
 	letter.Store("")

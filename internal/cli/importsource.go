@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"sync"
+	"syscall"
 
 	"github.com/zeebo/xxh3"
 
@@ -97,12 +98,20 @@ func (c *importStatusCommand) loadObjectStore(ctx context.Context) (*s3source.St
 	return c.objects, c.objectsError
 }
 
+// inspectObject repeats a request whose connection was closed, because its failure would skip the comparison.
 func (c *importStatusCommand) inspectObject(ctx context.Context, url string) (client.ObjectInfo, error) {
 	objects, err := c.loadObjectStore(ctx)
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}
-	return objects.Stat(ctx, url)
+	const maxAttempts = 3
+	for attempt := 1; ; attempt++ {
+		info, err := objects.Stat(ctx, url)
+		isClosed := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
+		if !isClosed || attempt == maxAttempts {
+			return info, err
+		}
+	}
 }
 
 // inspectObjects sets the version and size of each saved object that has its own row and no SHA-256. It requests
@@ -119,18 +128,21 @@ func (c *importStatusCommand) inspectObjects(ctx context.Context, g *jobGroup, r
 		c.inspectionSlots <- struct{}{}
 		inspections.Go(func() {
 			defer func() { <-c.inspectionSlots }()
-			cached, isCached := g.objectInfos.LoadOrStore(file.path, client.ObjectInfo{})
+			cached, isCached := g.objectInfos.Load(file.path)
 			info, isKnown := cached.(client.ObjectInfo)
 			if !isCached {
 				defer c.watchdog.suspend()() // A repeated request is no progress.
 			}
-			if !isCached || !isKnown || refreshesAll {
-				if current, err := c.inspectObject(ctx, file.path); err == nil || errors.Is(err, fs.ErrNotExist) {
+			if !isKnown || refreshesAll {
+				switch current, err := c.inspectObject(ctx, file.path); {
+				case err == nil, errors.Is(err, fs.ErrNotExist):
 					info = current
 					g.objectInfos.Store(file.path, info)
-				} else if s3source.IsBusy(err) || ctx.Err() != nil {
+				case s3source.IsBusy(err), ctx.Err() != nil, isCached && !isKnown && errors.Is(err, client.ErrStoreUnavailable):
 					g.objectInfos.Store(file.path, err)
 					g.results[index].Duplicate, g.results[index].Err = false, api.Refusedf(api.Code_CODE_UNAVAILABLE, "compare the saved record with its source: %v", err)
+				case !isKnown:
+					g.objectInfos.Store(file.path, info)
 				}
 			}
 			file.objectVersion, file.listedBytes = sourceid.HashETag(info.Version), info.SizeBytes
