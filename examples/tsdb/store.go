@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -64,7 +65,11 @@ func (s *store) bindDatabase(name string) error {
 	if sources.First() && bytes.Equal(sources.Key(), key) {
 		isOwn = string(sources.Value()) == name
 	} else if sources.Valid() { // Earlier releases recorded only the ranges.
-		isOwn = sources.SeekGE([]byte(sourcePrefix+name)) && string(sources.Key()) == sourcePrefix+name
+		hasRange := func(name string) bool {
+			return sources.SeekGE([]byte(sourcePrefix+name)) && string(sources.Key()) == sourcePrefix+name
+		}
+		isChild := (strings.HasSuffix(name, ".0") || strings.HasSuffix(name, ".1")) && hasRange(name[:len(name)-2])
+		isOwn = hasRange(name) && !isChild
 	}
 	if err := sources.Close(); err != nil {
 		return err

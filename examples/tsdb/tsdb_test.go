@@ -400,9 +400,13 @@ func TestStoreOfAnEarlierReleaseBelongsToTheDatabaseOfItsRanges(t *testing.T) {
 	s, err := openStore(t.TempDir())
 	require.NoError(t, err)
 	defer s.db.Close()
-	require.NoError(t, s.db.Set([]byte(sourcePrefix+"staging"), []byte("group 2"), nil))
-	require.ErrorContains(t, s.bindDatabase("production"), "another database")
-	require.NoError(t, s.bindDatabase("staging"))
+	for _, name := range []string{"staging.1", "staging.1.0", "staging.1.1", "staging.1.1.0"} {
+		require.NoError(t, s.db.Set([]byte(sourcePrefix+name), []byte("group 2"), nil))
+	}
+	for _, name := range []string{"production", "staging", "staging.1.0", "staging.1.1", "staging.1.1.0"} {
+		require.ErrorContains(t, s.bindDatabase(name), "another database", name)
+	}
+	require.NoError(t, s.bindDatabase("staging.1"))
 }
 
 // A backup copies each group at another time, so it can hold a parent from before the end of its split and children from after it.
@@ -460,4 +464,31 @@ func TestImportRefusesAnUnnamedPipeBesideOtherInputs(t *testing.T) {
 func TestUnnamedPipeHasOneNameAtEachDescriptor(t *testing.T) {
 	require.Equal(t, inputFile{path: "/dev/fd/63"}.getName(), inputFile{path: "/dev/fd/62"}.getName())
 	require.Equal(t, "62", inputFile{path: "night/62"}.getName())
+}
+
+func TestRerunRecognizesAPipeAtEachPath(t *testing.T) {
+	h := newHarness(t, devcluster.Config{})
+	const rows = "cpu,1,1\nmem,1,1\n"
+	importRows := func(jobID, path string) string {
+		h.input = strings.NewReader(rows)
+		defer func() { h.input = nil }()
+		return h.run("import", "--job-id", jobID, path)
+	}
+	// Release 9e0eb49 saved a pipe like a file with its base name.
+	for _, name := range []string{"stdin", "0"} {
+		path := filepath.Join(h.directory, name)
+		require.NoError(t, os.WriteFile(path, []byte(rows), 0o600))
+		importRows("earlier-"+name, path)
+		h.run("split", "mem")
+	}
+	importRows("descriptor", "/dev/fd/0")
+	importRows("stdin", "/dev/stdin")
+	for _, rerun := range [][2]string{
+		{"descriptor", "/dev/stdin"}, {"stdin", "/dev/fd/0"}, {"stdin", "/proc/thread-self/fd/0"},
+		{"earlier-stdin", "/dev/stdin"}, {"earlier-stdin", "/dev/fd/0"}, {"earlier-0", "/dev/fd/0"},
+	} {
+		require.NotContains(t, importRows(rerun[0], rerun[1]), "duplicate=false", rerun)
+	}
+	h.expected = map[point]int64{{Series: "cpu", Time: 1}: 4, {Series: "mem", Time: 1}: 4}
+	h.checkQuery(h.startReplica("a"))
 }

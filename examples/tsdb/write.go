@@ -8,10 +8,12 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 )
 
@@ -35,8 +37,10 @@ func (r *keyRange) write(ctx context.Context, points []point) error {
 // inputFile is a CSV file and its copy. Each range reads the copy, because a pipe can be read only once, and a file can change.
 type inputFile struct{ path, copyPath string }
 
+var descriptorPathPattern = regexp.MustCompile(`^/dev/stdin$|^/(dev|proc/.+)/fd/[0-9]+$`)
+
 func isUnnamedPipe(path string) bool {
-	return filepath.Dir(path) == "/dev/fd" || filepath.Dir(path) == "/proc/self/fd"
+	return descriptorPathPattern.MatchString(filepath.Clean(path))
 }
 
 // getName gives every unnamed pipe the number of bash's first one, because a rerun can get another descriptor.
@@ -45,6 +49,26 @@ func (f inputFile) getName() string {
 		return "63"
 	}
 	return filepath.Base(f.path)
+}
+
+// resolveName returns getName, unless an earlier release has saved the job's pipe in this range under its base name.
+func (r *keyRange) resolveName(ctx context.Context, jobID string, input inputFile, file client.ImportFile) (string, error) {
+	if !isUnnamedPipe(input.path) {
+		return input.getName(), nil
+	}
+	for _, file.Name = range []string{filepath.Base(input.path), "stdin"} {
+		plan, err := r.client.PlanImport(ctx, []client.ImportFile{file}, client.ImportOptions{JobID: jobID})
+		if err != nil {
+			return "", err
+		}
+		results, err := plan.Results()
+		if results[0].Duplicate || api.GetCode(err) == api.Code_CODE_KEY_CONFLICT {
+			return file.Name, nil
+		} else if err != nil && !isSplitError(err) {
+			return "", err
+		}
+	}
+	return input.getName(), nil
 }
 
 // copyInputs copies the files at paths into directory.
@@ -83,7 +107,11 @@ func (r *keyRange) importFiles(ctx context.Context, jobID string, inputs []input
 			return fmt.Errorf("convert %s: %w", input.path, err)
 		} else if hasPoints {
 			options := []client.AppendOption{client.WithMetadata([]byte(tableRecord))}
-			files = append(files, client.ImportFile{Group: r.group, Path: tablePath, Name: input.getName(), Options: options})
+			file := client.ImportFile{Group: r.group, Path: tablePath, Options: options}
+			if file.Name, err = r.resolveName(ctx, jobID, input, file); err != nil {
+				return err
+			}
+			files = append(files, file)
 			sources[tablePath] = input
 		}
 	}
