@@ -159,8 +159,10 @@ func (r *groupRestorer) compareImportIDs(ctx context.Context) error {
 	if err := r.visitGroupKeys(ctx, actual.addKeys); err != nil {
 		return err
 	}
-	for hash, id := range expected {
-		if !actual[hash].coversSavedID(id) && time.Since(time.UnixMilli(id.timeUnixMs)) < replica.PinnedKeyLifetime {
+	expirationUnixMs := time.Now().Add(-replica.PinnedKeyLifetime).UnixMilli()
+	isExpired := func(id importID) bool { return id.timeUnixMs <= expirationUnixMs }
+	for hash, saved := range expected {
+		if id := saved[len(saved)-1]; !isExpired(id) && !coversSavedID(slices.DeleteFunc(actual[hash], isExpired), slices.DeleteFunc(saved, isExpired)) {
 			return fmt.Errorf("its record at offset %d lacks the backup's import %s %.140q", id.offset, id.kind, id.name)
 		}
 	}
@@ -171,17 +173,18 @@ type importID struct {
 	kind, name string
 	offset     uint64
 	timeUnixMs int64
-	// locationSequence is the key sequence of a location, and 0 for an ID.
-	locationSequence uint64
 }
 
-// coversSavedID reports whether id equals saved or is a later location. Like a cursor, a location may be ahead of the backup.
-func (id importID) coversSavedID(saved importID) bool {
-	return (id.name == saved.name && id.offset == saved.offset) || id.locationSequence > saved.locationSequence
+// coversSavedID reports whether the history of a key ends like saved, or continues it. Like a cursor, a location may be
+// ahead of the backup. Sequences cannot show that, because a restore renumbers them. saved must not be empty.
+func coversSavedID(history, saved []importID) bool {
+	isEqual := func(a, b importID) bool { return a.name == b.name && a.offset == b.offset }
+	return len(history) > 0 && isEqual(history[len(history)-1], saved[len(saved)-1]) ||
+		len(history) > len(saved) && slices.EqualFunc(history[:len(saved)], saved, isEqual)
 }
 
-// importIDs holds, by key hash, the latest key records that have an ID.
-type importIDs map[string]importID
+// importIDs holds, by key hash, the latest key record of an ID, or all key records of a location, oldest first.
+type importIDs map[string][]importID
 
 func (ids importIDs) addKeys(keys []*api.SavedKey) error {
 	for _, key := range keys {
@@ -191,9 +194,9 @@ func (ids importIDs) addKeys(keys []*api.SavedKey) error {
 		}
 		if location := record.ImportLocation; location != nil {
 			name := fmt.Sprintf("%x %s", location.EntryFingerprint, location.Source)
-			ids[string(record.KeyHash)] = importID{"location", name, record.Result.GetOffset(), record.TimeUnixMs, key.Sequence}
+			ids[string(record.KeyHash)] = append(ids[string(record.KeyHash)], importID{"location", name, record.Result.GetOffset(), record.TimeUnixMs})
 		} else if record.ImportFile.GetNameIsId() {
-			ids[string(record.KeyHash)] = importID{"ID", string(record.ImportFile.Name), record.Result.GetOffset(), record.TimeUnixMs, 0}
+			ids[string(record.KeyHash)] = []importID{{"ID", string(record.ImportFile.Name), record.Result.GetOffset(), record.TimeUnixMs}}
 		} else {
 			delete(ids, string(record.KeyHash))
 		}
