@@ -9,3 +9,6 @@
 - **Test:** `TestPruneKeepsTheIntactPredecessorOfADamagedUnconfirmedCopy`.
 
 A second tester found the same loss with `--keep-last 2`, where the unconfirmed copy stays in a whole generation. `prune` now reads the lists of those too; the same test covers it.
+
+An independent model reviewer found that `prune` then refused although an equal intact copy stayed. A predecessor now goes if one copy that stays passes verification and has all of its
+records, with equal offsets, times, digests and metadata: `TestPruneRemovesAPredecessorOnlyIfAnIntactCopyOfItsRecordsStays`.

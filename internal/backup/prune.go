@@ -153,7 +153,7 @@ func (p *pruner) planRemovals() error {
 		default:
 			p.kept = append(p.kept, generation)
 			p.addReferences(generation)
-			if reduced, err := p.readReducedManifest(number); reduced != nil || err != nil {
+			if reduced, err := p.findUnconfirmedCopies(number, generation); reduced != nil || err != nil {
 				p.keepReduced(cmp.Or(reduced, generation))
 			}
 		}
@@ -167,7 +167,7 @@ func (p *pruner) planRemovals() error {
 func (p *pruner) planRemoval(number uint64, generation *backuppb.Generation) (err error) {
 	var reduced *backuppb.Generation
 	if !p.policy.AcceptReplaced {
-		if reduced, err = p.readReducedManifest(number); err != nil && generation != nil && !errors.Is(err, errUnreadableManifest) {
+		if reduced, err = p.findUnconfirmedCopies(number, generation); err != nil && generation != nil && !errors.Is(err, errUnreadableManifest) {
 			reduced = generation // Any of its copies may be unconfirmed.
 		} else if err != nil {
 			return fmt.Errorf("nothing was removed, because the unconfirmed copies of generation %d are unknown; --accept-replaced removes them: %w", number, err)

@@ -7,6 +7,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/backup/backuppb"
 )
 
@@ -65,7 +68,8 @@ func (p *pruner) checkLatestCopies(ctx context.Context, v *verifier, keptNames [
 	return nil
 }
 
-// checkUnconfirmedCopies refuses to remove the intact predecessor of a damaged unconfirmed copy, which no backup can fetch again.
+// checkUnconfirmedCopies refuses to remove the intact predecessor of a damaged unconfirmed copy, which no backup can fetch again,
+// unless an intact copy of its records stays.
 func (p *pruner) checkUnconfirmedCopies(ctx context.Context, v *verifier) error {
 	if p.policy.AcceptReplaced {
 		return nil
@@ -76,13 +80,47 @@ func (p *pruner) checkUnconfirmedCopies(ctx context.Context, v *verifier) error 
 			damage = cmp.Or(damage, v.verifyCopy(ctx, saved))
 		}
 		for _, saved := range predecessors {
-			if damage != nil && mayBeIntact(v.verifyCopy(ctx, saved)) {
+			if damage != nil && mayBeIntact(v.verifyCopy(ctx, saved)) && !p.keepsRecords(ctx, v, saved) {
 				return fmt.Errorf("nothing was removed, because the unconfirmed copy of group %s is damaged, and generation %d has an intact one; "+
 					"restore that, or pass --accept-replaced: %w", name, saved.Generation, damage)
 			}
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// keepsRecords reports whether one intact copy that stays has every record of removed. A failed read is no evidence of that.
+func (p *pruner) keepsRecords(ctx context.Context, v *verifier, removed *backuppb.GroupCopy) bool {
+	name, firstOffset, nextOffset := removed.Status.Group, removed.Status.FirstOffset, removed.Status.NextOffset
+	candidates := slices.Clone(p.unconfirmed[name])
+	for _, generation := range p.kept {
+		candidates = append(candidates, findCopy(generation, name))
+	}
+	expected, err := p.hashRecords(removed, firstOffset, nextOffset)
+	return err == nil && slices.ContainsFunc(candidates, func(kept *backuppb.GroupCopy) bool {
+		if kept == nil || ctx.Err() != nil || kept.Status.FirstOffset > firstOffset || kept.Status.NextOffset < nextOffset {
+			return false
+		}
+		actual, err := p.hashRecords(kept, firstOffset, nextOffset)
+		return err == nil && actual == expected && v.verifyCopy(ctx, kept) == nil
+	})
+}
+
+// hashRecords hashes the records of saved in [firstOffset, nextOffset).
+func (d *Directory) hashRecords(saved *backuppb.GroupCopy, firstOffset, nextOffset uint64) (xxh3.Uint128, error) {
+	reader, err := d.openCopy(saved, func() {})
+	if err != nil {
+		return xxh3.Uint128{}, err
+	}
+	defer reader.close()
+	hasher := xxh3.New()
+	err = reader.visitRecords(firstOffset, func(record *api.Record) error {
+		if record.Offset < nextOffset {
+			fmt.Fprintf(hasher, "%d %d %x %x\n", record.Offset, record.TimeUnixMs, record.Digest, record.Metadata)
+		}
+		return nil
+	})
+	return hasher.Sum128(), err
 }
 
 // mayBeIntact reports whether the result of a check is no evidence of damage.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -81,4 +82,76 @@ func TestDamagedReducedManifestFailsVerifyAndKeepsItsGenerationWhole(t *testing.
 	require.Equal(t, []uint64{2}, result.Generations)
 	require.Equal(t, []uint64{1}, result.UnconfirmedGenerations)
 	f.restoreGroups(RestoreOptions{Generation: new(uint64(1)), NewName: "copy"})
+}
+
+func TestPruneRemovesAPredecessorOnlyIfAnIntactCopyOfItsRecordsStays(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startClient(t, client.Config{}))
+	group := f.createGroup("g")
+	// Generations 1 to 6 hold these offsets.
+	for _, offsets := range [][2]uint64{{0, 1}, {0, 2}, {0, 2}, {1, 3}, {1, 4}, {4, 4}} {
+		f.appendRecords(group, int(offsets[1]-f.getStatus(group).NextOffset), 10)
+		f.truncateGroup(group, offsets[0])
+		f.saveGroups()
+	}
+	damageCopy := func(f fixture, number uint64) {
+		generation, err := f.readGeneration(number)
+		require.NoError(t, err)
+		f.flipLastBit(filepath.Join(f.getDataPath(group.ID()), formatDataFileName(findCopy(generation, "g").Segments[0].Digest, segmentSuffix)))
+	}
+	f.markUnconfirmed(5, "g")
+	damageCopy(f, 5)
+	// Generation 7 has other records at the same offsets.
+	require.NoError(t, group.Delete(t.Context(), true))
+	f.appendRecords(f.createGroup("g"), 4, 20)
+	_, err := f.Save(t.Context(), f.client, SaveOptions{AcceptReplaced: true, Timeout: testTimeout})
+	require.NoError(t, err)
+
+	for _, policy := range []PrunePolicy{{KeepLast: 6}, {KeepLast: 5}, {Generation: new(uint64(2))}, {Generation: new(uint64(3))}} {
+		result, err := f.cloneDirectory().Prune(t.Context(), policy)
+		require.NoError(t, err)
+		require.NotEmpty(t, result.Generations)
+	}
+	f.requireRefusedPrune(PrunePolicy{KeepLast: 4}, "generation 3 has an intact one")
+	f.requireRefusedPrune(PrunePolicy{Generation: new(uint64(4))}, "generation 4 has an intact one")
+	damageCopy(f, 2)
+	f.requireRefusedPrune(PrunePolicy{KeepLast: 6}, "generation 1 has an intact one")
+}
+
+func TestReducedGenerationStaysWithoutAnIntactUnconfirmedFile(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startClient(t, client.Config{}))
+	names := f.prepareUnconfirmedCopy("g")
+	f.saveGroups(names...)
+	require.NoError(t, f.tryPruneToLatest())
+
+	// The hard link makes this a damage of the manifest too.
+	f.flipLastBit(f.getReducedManifestPath(1))
+	f.requireRefusedPrune(PrunePolicy{KeepLast: 1}, "unconfirmed copies of generation 1 are unknown")
+	f.flipLastBit(f.getReducedManifestPath(1))
+
+	require.NoError(t, os.Remove(f.getReducedManifestPath(1)))
+	require.NoError(t, f.tryPruneToLatest())
+	f.requireReducedGeneration(names[0])
+}
+
+// Release 9e0eb49 removes a generation without its reduced manifest, and the next run can reuse the number.
+func TestPruneIgnoresTheReducedManifestOfARemovedGeneration(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startClient(t, client.Config{}))
+	group := f.createGroup("g")
+	for range 2 {
+		f.appendRecords(group, 1, 10)
+		f.saveGroups()
+	}
+	saved := f.markUnconfirmed(2, "g")
+	require.NoError(t, os.Remove(f.getManifestPath(2)))
+	require.NoError(t, os.Remove(filepath.Join(f.getDataPath(group.ID()), formatDataFileName(saved.Segments[0].Digest, segmentSuffix))))
+	f.truncateGroup(group, 2)
+	for range 2 {
+		f.saveGroups()
+		require.NoError(t, f.tryPruneToLatest())
+	}
+	require.Equal(t, []uint64{3}, f.verifyGenerations())
+	require.NoFileExists(t, f.getReducedManifestPath(2))
 }

@@ -35,6 +35,18 @@ func (d *Directory) readReducedManifest(number uint64) (*backuppb.Generation, er
 	return generation, err
 }
 
+// findUnconfirmedCopies returns the reduced manifest of generation number, or nil. generation is nil if its manifest cannot be read.
+func (d *Directory) findUnconfirmedCopies(number uint64, generation *backuppb.Generation) (*backuppb.Generation, error) {
+	reduced, err := d.readReducedManifest(number)
+	switch {
+	case err == nil && isReduced(generation):
+		return generation, nil
+	case reduced != nil && generation != nil && reduced.TimeUnixMs != generation.TimeUnixMs:
+		return nil, nil // The file has outlived its generation, as in a prune of release 9e0eb49, and a later run has reused number.
+	}
+	return reduced, err
+}
+
 // keepUnconfirmedCopies must precede the commit of the new generation, which lacks their records.
 func (r *saveRun) keepUnconfirmedCopies() error {
 	copies := slices.DeleteFunc(slices.Clone(r.previous.GetGroups()), func(saved *backuppb.GroupCopy) bool {
