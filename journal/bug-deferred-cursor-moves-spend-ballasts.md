@@ -1,13 +1,16 @@
-# Deferred cursor moves spend the ballasts (open)
+# Deferred cursor moves spent the ballasts
 
 **Found by** an independent model tester of the full-disk fixes.
 
-**How it shows.** A follower at zero free bytes of 128 MiB defers 60,000 cursor moves. After the other follower is killed, it stores them, spends its ballasts and stalls.
-A truncation in a group without a backlog gets 503 (FUL-4, I15).
+**How it showed.** A follower at zero free bytes of 128 MiB deferred 60,000 cursor moves. After the other follower was killed, it stored them, spent its ballasts and stalled.
+A truncation in a group without a backlog got 503 (FUL-4, I15).
 
-**Cause.** `hasMissedMoreThanBallasts` assumes 32 bytes per entry, which is less than a cursor move. It also compares the backlog of each group with the room of the whole store.
+**Cause.** `hasMissedMoreThanBallasts` assumed 32 bytes per entry. A fence took 48 bytes, and the move of a cursor with a name of 100 bytes took 260.
+It also compared the backlog of each group with the room of the whole store.
 
-**No fix was tried.** Charging these commands to the quorum room would bound them. That room is at most a quarter of `ballast.start` at zero free bytes,
-so backlogs that now fit the ballasts would stop their groups. They need a larger budget that the groups share.
+**Fix.** The groups share a command room: three quarters of the free space and of the ballasts that commits use. Each missed command is charged its data and 32 bytes,
+and a group starts only if its whole backlog is expected to fit. The quorum room would have been too small: at most a quarter of `ballast.start` at zero free bytes.
 
-**Test.** `node.TestDeferredCursorMovesStallNoOtherGroup`, expected to fail.
+**Cost.** A backlog that needs the last quarter now stops its own group, as [larger ones](bug-full-follower-missed-append.md) do.
+
+**Test.** `node.TestDeferredCursorMovesStallNoOtherGroup`. Its first form missed the bug in 1 run of 13. It now takes the free space after each move, and failed 12 of 12 runs without the fix.

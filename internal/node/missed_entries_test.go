@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -182,21 +183,13 @@ func TestDeferredCommandsAboveTheReserveStallNoOtherGroup(t *testing.T) {
 	}, withTinyReserve)
 }
 
-// FUL-4. These entries are larger than the fences of the test above.
+// FUL-4. These entries are larger than the fences of the test above. Each backlog would fit, and their sum exceeds all ballasts.
 func TestDeferredCursorMovesStallNoOtherGroup(t *testing.T) {
 	t.Parallel()
-	// The stall depends on scheduling, and is absent from about 1 run in 13.
-	var violation error
-	for runCount := 0; runCount < 4 && violation == nil; runCount++ {
-		violation = checkTruncationBesideDeferredCursorMoves(t)
-	}
-	knownbug.ExpectFailure(t, "Cursor moves that a full follower has missed can spend its reserve", violation)
-}
-
-func checkTruncationBesideDeferredCursorMoves(t *testing.T) (violation error) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		current, groups, follower := c.createGroupWithRecord(100_000), c.createGroups(16), c.nodes[2]
-		const moveCount = 300
+		defer follower.setFaults(faultfs.Faults{})
+		const moveCount = 120
 		for _, g := range groups {
 			g.appendRecords(repeatRecord(moveCount, 1)...)
 		}
@@ -204,16 +197,17 @@ func checkTruncationBesideDeferredCursorMoves(t *testing.T) (violation error) {
 		for _, g := range groups {
 			for offset := range uint64(moveCount) {
 				g.setCursor(strings.Repeat("c", 100), offset)
+				takeFreeBytes(follower)
 			}
 		}
-		takeFreeBytes(follower)
+		time.Sleep(2 * time.Second) // The follower polls its free space.
 		c.nodes[1].stop()
 		time.Sleep(20 * time.Second)
-		violation = current.tryTruncation(1)
-		follower.setFaults(faultfs.Faults{})
+		require.Zero(t, follower.writer.GetStallDuration(), "a commit waits for space")
 		require.NoError(t, current.tryTruncation(1))
+		isCaughtUp := func(g testGroup) bool { return g.getSummary(follower).LastIndex == g.getSummary(c.nodes[0]).LastIndex }
+		require.True(t, slices.ContainsFunc(groups, isCaughtUp), "the follower stored no backlog")
 	}, withTinyReserve)
-	return violation
 }
 
 // FUL-2, FUL-4.

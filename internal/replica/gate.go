@@ -53,6 +53,7 @@ func (gate *gateState) admitAppend(r *replica, fromStore uint64, m *Envelope) bo
 	}
 	entries := m.Entries[:r.prepareAppend(m)]
 	count := r.countStorable(entries, gate.isQuorumWaiting(m))
+	r.chargeMissedCommands(m, count)
 	usesReserve := r.mayStoreInReserve(m, entries[count:])
 	if usesReserve {
 		count += r.storeInReserve(entries[count:])
@@ -92,12 +93,13 @@ func (r *replica) countStorable(entries []*logstore.RaftEntry, usesReserve bool)
 		return 0
 	}
 	isFull := !usesReserve && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceExhausted
+	defersWrites := isFull && r.defersWrites(entries)
 	for count, entry := range entries {
 		if !isFull && !hasPayload(entry) {
 			continue
 		}
 		body := decodeBody(entry)
-		if (isFull && (len(body.Batches) > 0 || r.defersCommand(body.Command))) || (body.Payload != nil && !r.log.HoldPayload(body.Payload)) {
+		if (isFull && (len(body.Batches) > 0 || (defersWrites && isDeferrable(body.Command)))) || (body.Payload != nil && !r.log.HoldPayload(body.Payload)) {
 			return count
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // A store at disk.SpaceReserveLow keeps the rest of its reserve for votes and for the commands that free space (I15).
@@ -62,21 +63,45 @@ func (s *sequencer) freesConsumedRecords(moved *api.Cursor) bool {
 	return moved.Offset == tail.NextOffset || share*float64(s.log.GetSize().TotalBytes()) >= disk.BlockBytes
 }
 
-// defersWrites reports whether this follower omits the commands that free nothing.
+// commandOverheadBytes is about what a command takes in a frame of many entries, besides its data.
+const commandOverheadBytes = 32
+
+func (r *replica) hasLowReserve() bool {
+	return r.log.GroupID() != MetaGroupID && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceReserveLow
+}
+
+// defersWrites reports whether this follower omits the commands among entries that free nothing.
 // Without a quorum of other stores, every later entry waits for them, even if they have committed.
-func (r *replica) defersWrites() bool {
-	return r.log.GroupID() != MetaGroupID && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceReserveLow &&
-		(r.hasQuorumOfOtherStores(disk.SpaceReserveLow) || r.hasMissedMoreThanBallasts())
+func (r *replica) defersWrites(entries []*logstore.RaftEntry) bool {
+	return r.hasLowReserve() && (r.hasQuorumOfOtherStores(disk.SpaceReserveLow) || r.hasMissedMoreThanBallasts(entries))
 }
 
-// hasMissedMoreThanBallasts reports whether storing the missed entries would only stall every group of the store.
-func (r *replica) hasMissedMoreThanBallasts() bool {
-	const minStoredEntryBytes = 32
-	missedCount := int64(r.gate.stall.leaderCommit) - int64(r.log.GetLast().Index)
-	return missedCount*minStoredEntryBytes > r.log.GetSpaceAccount().GetCommitRoomBytes()
+// hasMissedMoreThanBallasts reports whether the missed entries exceed the command room, so that storing them
+// would only stall every group of the store. It assumes that the later ones have the mean size of those in entries.
+func (r *replica) hasMissedMoreThanBallasts(entries []*logstore.RaftEntry) bool {
+	sizeBytes := r.sumMissedCommandBytes(entries)
+	laterCount := max(0, int64(r.gate.stall.leaderCommit)-int64(entries[len(entries)-1].GetIndex()))
+	return sizeBytes+laterCount*(sizeBytes/int64(len(entries))) > r.log.GetSpaceAccount().GetCommandRoomBytes()
 }
 
-// defersCommand reports whether this follower stores command only once its quorum waits for it.
-func (r *replica) defersCommand(command *pb.Command) bool {
-	return (command.GetFence() != nil || command.GetSetCursor() != nil || command.GetSettingChange() != nil) && r.defersWrites()
+// chargeMissedCommands charges the first count entries of m to the command room, unless Raft rejects m.
+func (r *replica) chargeMissedCommands(m *Envelope, count int) {
+	if count > 0 && r.hasLowReserve() && r.hasEntryBefore(m) {
+		r.log.GetSpaceAccount().ChargeCommandRoom(r.sumMissedCommandBytes(m.Entries[:count]))
+	}
+}
+
+// sumMissedCommandBytes estimates the space of the deferrable commands among entries that have committed without this replica.
+func (r *replica) sumMissedCommandBytes(entries []*logstore.RaftEntry) (sizeBytes int64) {
+	for _, entry := range entries {
+		if index := entry.GetIndex(); r.log.GetLast().Index < index && index <= r.gate.stall.leaderCommit && isDeferrable(decodeBody(entry).Command) {
+			sizeBytes += int64(len(entry.Data)) + commandOverheadBytes
+		}
+	}
+	return sizeBytes
+}
+
+// isDeferrable reports whether a follower with a low reserve stores command only once its quorum waits for it.
+func isDeferrable(command *pb.Command) bool {
+	return command.GetFence() != nil || command.GetSetCursor() != nil || command.GetSettingChange() != nil
 }

@@ -2,6 +2,8 @@ package disk
 
 // The quorum room is the part of the reserve for the entries that a full follower must store before its group
 // can commit again (I15). It is the free space above half a unit, and half of the start ballast's spare bytes.
+// The command room is the part for the commands that it has deferred at SpaceReserveLow. It is three quarters
+// of GetCommitRoomBytes, and leaves the rest to votes and truncations.
 
 // Purpose says how much of the reserve a side file may use.
 type Purpose uint8
@@ -24,24 +26,33 @@ func (l spaceLimit) getHeadroomBytes(purpose Purpose) int64 {
 	}
 }
 
-// quorumRoom is guarded by Account.mu.
-type quorumRoom struct {
-	// measuredBytes includes freeBytes, the part that is in no ballast.
-	measuredBytes, freeBytes int64
+// sharedRoom is a part of the reserve that the groups of a store share. It is guarded by Account.mu.
+type sharedRoom struct {
+	measuredBytes int64
 	// remainingBytes also omits the charges that no measurement shows: recent ones, and those above the cap.
 	remainingBytes int64
 }
 
-// updateQuorumRoomLocked keeps the charges until the room grows, or level is below SpaceExhausted.
+// updateSize keeps the charges until the room grows, or keepsCharges is false.
+func (r *sharedRoom) updateSize(measuredBytes int64, keepsCharges bool) {
+	remainingBytes := measuredBytes
+	if keepsCharges {
+		remainingBytes = min(measuredBytes, r.remainingBytes+max(0, measuredBytes-r.measuredBytes))
+	}
+	*r = sharedRoom{measuredBytes, remainingBytes}
+}
+
+type quorumRoom struct {
+	sharedRoom
+	// freeBytes is the part of measuredBytes that is in no ballast.
+	freeBytes int64
+}
+
 func (a *Account) updateQuorumRoomLocked(level SpaceLevel) {
 	quota, disk := a.getLimitsLocked()
-	freeBytes := max(0, min(quota.getHeadroomBytes(PurposeQuorum), disk.getHeadroomBytes(PurposeQuorum), a.getInodeLimitLocked().getHeadroomBytes(PurposeQuorum)))
-	measuredBytes := freeBytes + a.getSpareStartBytesLocked()/2
-	remainingBytes := measuredBytes
-	if former := a.quorumRoom; level >= SpaceExhausted {
-		remainingBytes = min(measuredBytes, former.remainingBytes+max(0, measuredBytes-former.measuredBytes))
-	}
-	a.quorumRoom = quorumRoom{measuredBytes, freeBytes, remainingBytes}
+	a.quorumRoom.freeBytes = max(0, min(quota.getHeadroomBytes(PurposeQuorum), disk.getHeadroomBytes(PurposeQuorum), a.getInodeLimitLocked().getHeadroomBytes(PurposeQuorum)))
+	a.quorumRoom.updateSize(a.quorumRoom.freeBytes+a.getSpareStartBytesLocked()/2, level >= SpaceExhausted)
+	a.commandRoom.updateSize(a.getCommitRoomBytesLocked()/4*3, level >= SpaceReserveLow)
 }
 
 // HasQuorumRoom reports whether entryBytes in the main store and payloadBytes in side files fit. Side files use no ballast.
@@ -56,10 +67,26 @@ func (a *Account) ChargeQuorumRoom(entryBytes int64) {
 	a.updateAccount(func() { a.quorumRoom.remainingBytes -= entryBytes })
 }
 
+// GetCommandRoomBytes returns what remains of the command room.
+func (a *Account) GetCommandRoomBytes() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return max(0, a.commandRoom.remainingBytes)
+}
+
+// ChargeCommandRoom subtracts entryBytes from the command room.
+func (a *Account) ChargeCommandRoom(entryBytes int64) {
+	a.updateAccount(func() { a.commandRoom.remainingBytes -= entryBytes })
+}
+
 // GetCommitRoomBytes returns the free space and the parts of the ballasts that commits use before the compaction ballast.
 func (a *Account) GetCommitRoomBytes() int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	return a.getCommitRoomBytesLocked()
+}
+
+func (a *Account) getCommitRoomBytesLocked() int64 {
 	return max(a.diskFreeBytes, 0) + a.ballastBytes + a.getSpareStartBytesLocked()
 }
 

@@ -157,6 +157,7 @@ type Account struct {
 	// startBallastBytes is the size of startBallast at the last poll.
 	startBallastBytes int64
 	quorumRoom        quorumRoom
+	commandRoom       sharedRoom
 	// The size and time of the last refused reservation.
 	refusedBytes int64
 	refusalTime  time.Time
