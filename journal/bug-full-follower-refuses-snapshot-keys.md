@@ -7,6 +7,6 @@
 **Cause.** `admitSnapshot` refused more than 1,024 new keys, without regard to the quorum or the quorum room.
 
 **Fix.** A voter that its quorum needs fetches the keys if they fit the quorum room. Each fetch charges them when it starts, so that concurrent fetches cannot exceed the room.
-The charge of a failed fetch is not refunded.
+A failed fetch [gets a refund](bug-interrupted-key-fetch-keeps-charge.md).
 
 **Tests.** `node.TestFullFollowerFetchesSnapshotKeysThatItsQuorumNeeds`, `TestFullFollowerRefusesSnapshotKeysAboveItsQuorumRoom`.

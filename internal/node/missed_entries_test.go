@@ -310,6 +310,7 @@ func TestFullFollowerResumesAnInterruptedFetchOfSnapshotKeys(t *testing.T) {
 		}
 		c.nodes[0].restart()
 		time.Sleep(20 * time.Second)
-		knownbug.ExpectFailure(t, "After an interrupted fetch, a full follower can refuse keys that fit", g.tryTruncation(1200))
+		require.NoError(t, g.tryTruncation(1200))
+		require.False(t, account.HasQuorumRoom(512<<10, 0), "the stored keys were refunded")
 	}, withSmallMemTables)
 }

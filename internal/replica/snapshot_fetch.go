@@ -104,6 +104,8 @@ func (s *Set) admitSnapshot(fromStore uint64, envelope *Envelope, snapshot *pb.S
 		if fetch.held = held; !fetch.IsUrgent && s.isSnapshotUrgent(&held) {
 			s.startSnapshotFetch(held, s.listSnapshotSources(&held))
 		}
+	default:
+		fetch.held.chargedSequence = chargedSequence
 	}
 	return false
 }
@@ -167,7 +169,9 @@ func (s *Set) startSnapshotFetch(held heldSnapshot, sources []member) {
 	groupID, replicaID := held.envelope.GroupID, held.envelope.To
 	// A fetch restarts when it becomes urgent. It stays urgent, so that a flapping peer does not restart it again.
 	previous := s.snapshotFetches[groupID]
-	s.endSnapshotFetch(groupID)
+	if previous != nil {
+		previous.cancel() // held carries its charge.
+	}
 	request := &pb.SnapshotRequest{GroupId: groupID, ReplicaId: sources[0].replicaID, AfterSequence: s.getStoredSequence(groupID, replicaID)}
 	fetch := &SnapshotFetch{StoreID: sources[0].storeID, Request: request, held: held, fallbacks: sources[1:]}
 	fetch.IsUrgent = (previous != nil && previous.IsUrgent) || s.isSnapshotUrgent(&held)
@@ -176,10 +180,17 @@ func (s *Set) startSnapshotFetch(held heldSnapshot, sources []member) {
 	s.Host.FetchSnapshot(fetch)
 }
 
+// endSnapshotFetch refunds the keys that the fetch has charged and not stored, because the next one charges them again.
 func (s *Set) endSnapshotFetch(groupID uint64) {
-	if fetch := s.snapshotFetches[groupID]; fetch != nil {
-		fetch.cancel()
-		delete(s.snapshotFetches, groupID)
+	fetch := s.snapshotFetches[groupID]
+	if fetch == nil {
+		return
+	}
+	fetch.cancel()
+	delete(s.snapshotFetches, groupID)
+	if r, chargedSequence := s.replicas[groupID], fetch.held.chargedSequence; r != nil && chargedSequence != 0 {
+		keyCount := chargedSequence - min(chargedSequence, s.getStoredSequence(groupID, r.id))
+		r.log.GetSpaceAccount().ChargeQuorumRoom(-int64(keyCount) * storedKeyBytes)
 	}
 }
 

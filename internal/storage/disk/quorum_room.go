@@ -62,7 +62,7 @@ func (a *Account) HasQuorumRoom(entryBytes, payloadBytes int64) bool {
 	return payloadBytes <= a.quorumRoom.freeBytes && entryBytes+payloadBytes <= a.quorumRoom.remainingBytes
 }
 
-// ChargeQuorumRoom subtracts entryBytes from the quorum room.
+// ChargeQuorumRoom subtracts entryBytes from the quorum room. A negative value is a refund, which stops at the measured size.
 func (a *Account) ChargeQuorumRoom(entryBytes int64) {
 	a.updateAccount(func() { a.quorumRoom.remainingBytes -= entryBytes })
 }
