@@ -7,5 +7,6 @@
 **Cause.** `isNeededByQuorum` counted an exhausted store, which refuses the same entries. The leader's window of 8 MiB hid the uncommitted entry, which is the other signal.
 
 **Fix.** Only stores below `SpaceExhausted` count. A follower can therefore use its quorum room although an exhausted peer holds the entries.
+That [was a regression](bug-two-full-followers-store-idle-groups.md), so cluster version 4 replaces this rule.
 
 **Test.** `node.TestTwoFullFollowersOfFiveCompleteAMajority`.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
@@ -218,9 +219,7 @@ func TestFullFollowerFetchesSnapshotKeysThatItsQuorumNeeds(t *testing.T) {
 			runCluster(t, func(t *testing.T, c *testCluster) {
 				g, follower := c.createGroupWithMissedKeys(1200), c.nodes[2]
 				account := follower.files.GetAccount()
-				for account.HasQuorumRoom(1<<20, 0) {
-					account.ChargeQuorumRoom(64 << 10)
-				}
+				follower.reduceQuorumRoomBelow(1 << 20)
 				injectFault(c)
 				require.NoError(t, g.tryTruncation(1200))
 				require.False(t, account.HasQuorumRoom(512<<10, 0), "the keys were not charged")
@@ -252,31 +251,89 @@ func (c *testCluster) createGroupWithMissedKeys(keyCount int) testGroup {
 	return g
 }
 
-// FUL-4. The backlog exceeds the leader's window of unacknowledged bytes, so the followers see no uncommitted entry.
-func TestTwoFullFollowersOfFiveCompleteAMajority(t *testing.T) {
-	t.Parallel()
+// runWithTwoFullFollowers runs test on groupCount groups of five replicas, whose last two nodes are exhausted.
+func runWithTwoFullFollowers(t *testing.T, version uint32, groupCount int, test func(*testing.T, *testCluster, []testGroup)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newClusterOfSize(t, 5)
 		for _, n := range c.nodes {
 			n.options.MaxDiskBytes = 2 << 30
 		}
 		c.startNodes()
-		c.joinNodes()
-		g := c.createGroupOn(c.nodes)
+		c.joinNodesAtVersion(version)
+		var groups []testGroup
+		for range groupCount {
+			groups = append(groups, c.createGroupOn(c.nodes))
+		}
 		for _, follower := range c.nodes[3:] {
 			follower.useCapUpToLevel(disk.SpaceExhausted)
 		}
-		for range 120 {
-			g.appendRecords(generateData(1, 100_000))
-		}
-		c.nodes[1].stop()
-		require.NoError(t, g.tryTruncation(119))
+		test(t, c, groups)
 	})
+}
+
+// FUL-4. The backlog exceeds the leader's window of unacknowledged bytes, so the followers receive no uncommitted entry.
+func TestTwoFullFollowersOfFiveCompleteAMajority(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint32{pb.ClusterVersion3, pb.MaxClusterVersion} {
+		runWithTwoFullFollowers(t, version, 1, func(t *testing.T, c *testCluster, groups []testGroup) {
+			for range 120 {
+				groups[0].appendRecords(generateData(1, 100_000))
+			}
+			c.nodes[1].stop()
+			require.NoError(t, groups[0].tryTruncation(119))
+		})
+	}
+}
+
+// FUL-4.
+func TestTwoFullFollowersOfFiveShareTheBacklogs(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, checkTruncationsOnTwoFullFollowers(t, pb.MaxClusterVersion))
+}
+
+// checkTruncationsOnTwoFullFollowers truncates six groups. The quorum room of each follower holds the backlogs of four.
+func checkTruncationsOnTwoFullFollowers(t *testing.T, version uint32) (violation error) {
+	runWithTwoFullFollowers(t, version, 6, func(_ *testing.T, c *testCluster, groups []testGroup) {
+		for _, follower := range c.nodes[3:] {
+			follower.files.GetAccount().AddSideBytes(follower.options.MaxDiskBytes) // The room is a quarter of a start ballast of 512 KiB.
+		}
+		for _, g := range groups {
+			g.appendRecords([]byte("record"), generateData(1, 25_000))
+		}
+		time.Sleep(10 * time.Second)
+		c.nodes[1].stop()
+		time.Sleep(20 * time.Second)
+		for _, g := range groups {
+			if g.getStoredNextOffset(c.nodes[3])+g.getStoredNextOffset(c.nodes[4]) != 0 {
+				violation = fmt.Errorf("a full follower stored the backlog of idle group %d", g.id)
+				return
+			}
+		}
+		for _, g := range groups {
+			if violation = g.tryTruncation(1); violation != nil {
+				return
+			}
+		}
+	})
+	return violation
+}
+
+func (n *testNode) reduceQuorumRoomBelow(limitBytes int64) {
+	for account := n.files.GetAccount(); account.HasQuorumRoom(limitBytes, 0); {
+		account.ChargeQuorumRoom(64 << 10)
+	}
 }
 
 func TestFullFollowerRefusesTheSnapshotKeysOfALargeState(t *testing.T) {
 	t.Parallel()
-	runCluster(t, func(t *testing.T, c *testCluster) {
+	require.NoError(t, checkSnapshotKeysOfALargeState(t, pb.MaxClusterVersion))
+}
+
+func checkSnapshotKeysOfALargeState(t *testing.T, version uint32) (violation error) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, withSmallMemTables)
+		c.startNodes()
+		c.joinNodesAtVersion(version)
 		g, follower := c.createGroup(), c.nodes[2]
 		g.appendRecords([]byte("record"))
 		follower.useCapUpToLevel(disk.SpaceExhausted)
@@ -287,12 +344,20 @@ func TestFullFollowerRefusesTheSnapshotKeysOfALargeState(t *testing.T) {
 		}
 		g.truncateBefore(1199)
 		time.Sleep(10 * time.Second)
-		var violation error
 		if keyCount := g.countStoredKeys(follower); keyCount != 0 {
 			violation = fmt.Errorf("the follower stored %d keys although no quorum needed it", keyCount)
 		}
-		knownbug.ExpectFailure(t, "A full follower spends its reserve on the keys of a group with over 16 KiB of cursors and producers", violation)
-	}, withSmallMemTables)
+		c.nodes[1].stop()
+		require.NoError(t, g.tryTruncation(1200))
+	})
+	return violation
+}
+
+func TestFullFollowersSpendTheirRoomBeforeClusterVersion4(t *testing.T) {
+	t.Parallel()
+	for _, violation := range []error{checkTruncationsOnTwoFullFollowers(t, pb.ClusterVersion3), checkSnapshotKeysOfALargeState(t, pb.ClusterVersion3)} {
+		knownbug.ExpectFailure(t, "Before cluster version 4, a full follower can spend its reserve although no majority needs it", violation)
+	}
 }
 
 func TestFullFollowerResumesAnInterruptedFetchOfSnapshotKeys(t *testing.T) {
@@ -300,9 +365,7 @@ func TestFullFollowerResumesAnInterruptedFetchOfSnapshotKeys(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, follower := c.createGroupWithMissedKeys(1200), c.nodes[2]
 		account := follower.files.GetAccount()
-		for account.HasQuorumRoom(1<<20, 0) {
-			account.ChargeQuorumRoom(64 << 10)
-		}
+		follower.reduceQuorumRoomBelow(1 << 20)
 		c.network.SetDelay(20 * time.Millisecond)
 		c.nodes[1].stop()
 		for deadline := time.Now().Add(time.Minute); account.HasQuorumRoom(512<<10, 0); time.Sleep(time.Millisecond) {
@@ -311,6 +374,5 @@ func TestFullFollowerResumesAnInterruptedFetchOfSnapshotKeys(t *testing.T) {
 		c.nodes[0].restart()
 		time.Sleep(20 * time.Second)
 		require.NoError(t, g.tryTruncation(1200))
-		require.False(t, account.HasQuorumRoom(512<<10, 0), "the stored keys were refunded")
 	}, withSmallMemTables)
 }

@@ -2181,8 +2181,10 @@ type Snapshot struct {
 	LatestGroup *Descriptor `protobuf:"bytes,6,opt,name=latest_group,json=latestGroup,proto3" json:"latest_group,omitempty"`
 	// The sender's first uncommitted entry, or 0. It tells a full receiver that a quorum needs it. It needs cluster version 4.
 	UncommittedIndex uint64 `protobuf:"varint,7,opt,name=uncommitted_index,json=uncommittedIndex,proto3" json:"uncommitted_index,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The key_count of an omitted state. It tells a full receiver whether the keys fit. It needs cluster version 4.
+	KeyCount      uint64 `protobuf:"varint,8,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -2260,6 +2262,13 @@ func (x *Snapshot) GetLatestGroup() *Descriptor {
 func (x *Snapshot) GetUncommittedIndex() uint64 {
 	if x != nil {
 		return x.UncommittedIndex
+	}
+	return 0
+}
+
+func (x *Snapshot) GetKeyCount() uint64 {
+	if x != nil {
+		return x.KeyCount
 	}
 	return 0
 }
@@ -3092,7 +3101,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"stream_run\x18\v \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRun\x12C\n" +
 	"\x0fimport_location\x18\f \x01(\v2\x1a.sidelog.v1.ImportLocationR\x0eimportLocation\x12!\n" +
-	"\fattempt_hash\x18\r \x01(\x06R\vattemptHash\"\xdd\x02\n" +
+	"\fattempt_hash\x18\r \x01(\x06R\vattemptHash\"\xfa\x02\n" +
 	"\bSnapshot\x12.\n" +
 	"\x04base\x18\x01 \x01(\v2\x1a.sidelog.internal.PositionR\x04base\x122\n" +
 	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x122\n" +
@@ -3100,7 +3109,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x04keys\x18\x04 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\x12\x1a\n" +
 	"\bstreamed\x18\x05 \x01(\bR\bstreamed\x12?\n" +
 	"\flatest_group\x18\x06 \x01(\v2\x1c.sidelog.internal.DescriptorR\vlatestGroup\x12+\n" +
-	"\x11uncommitted_index\x18\a \x01(\x04R\x10uncommittedIndex\"r\n" +
+	"\x11uncommitted_index\x18\a \x01(\x04R\x10uncommittedIndex\x12\x1b\n" +
+	"\tkey_count\x18\b \x01(\x04R\bkeyCount\"r\n" +
 	"\x0fSnapshotRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
 	"\n" +

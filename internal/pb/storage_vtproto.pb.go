@@ -788,6 +788,7 @@ func (m *Snapshot) CloneVT() *Snapshot {
 	r.Streamed = m.Streamed
 	r.LatestGroup = m.LatestGroup.CloneVT()
 	r.UncommittedIndex = m.UncommittedIndex
+	r.KeyCount = m.KeyCount
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*KeyRecord, len(rhs))
 		for k, v := range rhs {
@@ -2209,6 +2210,9 @@ func (this *Snapshot) EqualVT(that *Snapshot) bool {
 		return false
 	}
 	if this.UncommittedIndex != that.UncommittedIndex {
+		return false
+	}
+	if this.KeyCount != that.KeyCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4561,6 +4565,11 @@ func (m *Snapshot) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyCount))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.UncommittedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncommittedIndex))
 		i--
@@ -6076,6 +6085,9 @@ func (m *Snapshot) SizeVT() (n int) {
 	}
 	if m.UncommittedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncommittedIndex))
+	}
+	if m.KeyCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11121,6 +11133,25 @@ func (m *Snapshot) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UncommittedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyCount", wireType)
+			}
+			m.KeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17310,6 +17341,25 @@ func (m *Snapshot) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UncommittedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyCount", wireType)
+			}
+			m.KeyCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

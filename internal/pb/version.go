@@ -39,6 +39,7 @@ const (
 	// A replaced group has its own tombstone, which a store reports to a recovered catalog.
 	// A batch may lack the frames of its truncated records.
 	// A restore can be exclusive.
+	// Appends and snapshots tell a full follower of the leader's uncommitted entries, and a snapshot without a state has its key count.
 	// A group's state has a random token for each of its latest terms that issued offsets.
 	ClusterVersion4 = 4
 	// MaxClusterVersion is the highest version that this binary supports.

@@ -67,6 +67,7 @@ func (gate *gateState) admitAppend(r *replica, fromStore uint64, m *Envelope) bo
 	refused := m.CutEntries(count)
 	if r.hasEntryBefore(m) {
 		gate.block(refused[0].GetIndex(), m.Term)
+		r.scheduleQuorumProbe()
 		r.activate()
 		gate.fetches.fetchPayloads(r, fromStore, refused, m.Commit, usesReserve)
 	}

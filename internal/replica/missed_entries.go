@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
@@ -26,22 +27,48 @@ func (e *uncommittedEntry) observeIndex(index, term, tick uint64) {
 
 // observeAppend keeps the entry if m shows neither an uncommitted one nor its commit.
 func (e *uncommittedEntry) observeAppend(m *Envelope, tick uint64) {
-	if m.Index+uint64(len(m.Entries)) > m.Commit {
+	if m.OmitsUncommitted || m.Index+uint64(len(m.Entries)) > m.Commit {
 		e.observeIndex(m.Commit+1, m.Term, tick)
 	} else if e.term != m.Term || e.index <= m.Commit {
 		e.observeIndex(0, m.Term, tick)
 	}
 }
 
-// isNeededByQuorum reports whether the group commits nothing without this voter. The stores' states
-// do not show a link that only the leader has lost, and a long backlog hides the uncommitted entries.
-// Another exhausted store does not count, because it refuses the same entries.
+// isNeededByQuorum reports whether the group commits nothing without this voter. The stores' states show
+// neither a link that only the leader has lost, nor whether another exhausted store holds the entries.
 func (r *replica) isNeededByQuorum() bool {
-	ownID, entry := r.set.StoreID, r.gate.uncommitted
-	if !slices.ContainsFunc(r.members, func(m member) bool { return m.storeID == ownID && !m.isLearner }) {
+	if !slices.ContainsFunc(r.members, func(m member) bool { return m.storeID == r.set.StoreID && !m.isLearner }) {
 		return false
 	}
-	return (entry.index != 0 && r.set.tickCount >= entry.sinceTick+quorumWaitTicks) || !r.hasQuorumOfOtherStores(disk.SpaceExhausted)
+	limit := disk.SpaceReserveLow
+	if r.set.Host.GetClusterVersion() < pb.ClusterVersion4 {
+		limit = disk.SpaceExhausted // A long backlog hides the uncommitted entries.
+	}
+	return (r.gate.uncommitted.index != 0 && r.countQuorumWaitTicks() == 0) || !r.hasQuorumOfOtherStores(limit)
+}
+
+// countQuorumWaitTicks returns how much longer the leader's entry must stay uncommitted until this voter is needed, or 0 without such an entry.
+// Exhausted followers become needed in the order of their replica IDs, because the first one may complete the quorum.
+func (r *replica) countQuorumWaitTicks() int {
+	if r.gate.uncommitted.index == 0 {
+		return 0
+	}
+	dueTick := r.gate.uncommitted.sinceTick + quorumWaitTicks
+	for _, m := range r.members {
+		store := r.set.Host.GetStore(m.storeID)
+		if m.replicaID < r.id && !m.isLearner && m.storeID != r.leaderStore && store.Live && store.Space >= disk.SpaceExhausted {
+			dueTick += quorumWaitTicks
+		}
+	}
+	return int(dueTick - min(dueTick, r.set.tickCount))
+}
+
+// scheduleQuorumProbe moves the next probe to the tick at which this follower is needed, if the quorum
+// depends on an exhausted store. The regular interval would be longer than the waits that order such stores.
+func (r *replica) scheduleQuorumProbe() {
+	if waitTicks := r.countQuorumWaitTicks(); waitTicks > 0 && r.set.Host.GetStore(r.set.StoreID).Space > disk.SpaceOK && !r.hasQuorumOfOtherStores(disk.SpaceExhausted) {
+		r.gate.retryTicks = min(r.gate.retryTicks, waitTicks)
+	}
 }
 
 // hasQuorumOfOtherStores counts the live stores whose space level is below limit.

@@ -38,6 +38,9 @@ func (r *replica) makeSnapshot() []byte {
 		}
 		if snapshot.Streamed = true; r.state.SizeVT() > maxInlineStateBytes {
 			snapshot.State = nil
+			if r.set.Host.GetClusterVersion() >= pb.ClusterVersion4 {
+				snapshot.KeyCount = r.state.KeyCount
+			}
 		}
 		return encodeSnapshot(snapshot)
 	}

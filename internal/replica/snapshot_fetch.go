@@ -116,7 +116,7 @@ func (s *Set) reserveSnapshotKeys(envelope *Envelope, snapshot *pb.Snapshot, sto
 	if fetch := s.snapshotFetches[envelope.GroupID]; fetch != nil {
 		chargedSequence = fetch.held.chargedSequence
 	}
-	keyCount := snapshot.State.GetKeyCount()
+	keyCount := max(snapshot.State.GetKeyCount(), snapshot.KeyCount)
 	if keyCount <= max(chargedSequence, storedSequence+s.countKeysForFullStore(envelope.GroupID)) || s.Host.GetStore(s.StoreID).Space < disk.SpaceExhausted {
 		return chargedSequence, true
 	}

@@ -64,6 +64,7 @@ const (
 	flagBlocked
 	flagSnapshot
 	flagWatched
+	flagUncommitted
 )
 
 func encodeFlag(isSet bool, flag uint64) uint64 {
@@ -87,7 +88,7 @@ func (e *Envelope) AppendTo(buffer []byte) []byte {
 	}
 	format := &kindFormats[e.Kind]
 	flags := encodeFlag(e.Reject, flagReject) | encodeFlag(e.Blocked, flagBlocked) | encodeFlag(e.Watched, flagWatched) |
-		encodeFlag(e.Snapshot != nil, flagSnapshot)
+		encodeFlag(e.Snapshot != nil, flagSnapshot) | encodeFlag(e.OmitsUncommitted, flagUncommitted)
 	for _, value := range [...]uint64{
 		e.GroupID, format.signal, flags, senderCommit, e.TruncatedIndex, e.FirstOffset,
 		uint64(format.messageType), e.From, e.To, e.Term, e.LogTerm, e.Index, commit, rejectHint, uint64(len(e.Entries)),
@@ -152,6 +153,7 @@ func (d *Decoder) Decode(buffer []byte) (envelope *Envelope, rest []byte, err er
 	*e = Envelope{GroupID: r.readUint64()}
 	signal, flags := r.readUint64(), r.readUint64()
 	e.Reject, e.Blocked, e.Watched = flags&flagReject != 0, flags&flagBlocked != 0, flags&flagWatched != 0
+	e.OmitsUncommitted = flags&flagUncommitted != 0
 	e.SenderCommit, e.TruncatedIndex, e.FirstOffset = r.readUint64(), r.readUint64(), r.readUint64()
 	messageType := raftpb.MessageType(r.readUint64())
 	e.From, e.To, e.Term = r.readUint64(), r.readUint64(), r.readUint64()

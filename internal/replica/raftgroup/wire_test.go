@@ -42,6 +42,15 @@ func listVersion1Envelopes(t testing.TB) map[string]*Envelope {
 	return envelopes
 }
 
+func TestAppendKeepsItsBytesOfClusterVersion4(t *testing.T) {
+	expected := &Envelope{GroupID: 2, Kind: KindAppend, From: 1, To: 3, Term: 7, Index: 4, LogTerm: 6, Commit: 5, OmitsUncommitted: true}
+	encoded := expected.AppendTo(nil)
+	require.Equal(t, "02001000000003010307060405000000", hex.EncodeToString(encoded))
+	decoded, _, err := new(Decoder).Decode(encoded)
+	require.NoError(t, err)
+	require.Equal(t, expected, decoded)
+}
+
 func TestEachKindKeepsItsBytesOfWireVersion1(t *testing.T) {
 	var decoder Decoder
 	for encoded, expected := range listVersion1Envelopes(t) {
