@@ -376,3 +376,24 @@ func TestFullFollowerResumesAnInterruptedFetchOfSnapshotKeys(t *testing.T) {
 		require.NoError(t, g.tryTruncation(1200))
 	}, withSmallMemTables)
 }
+
+// FUL-2, FUL-4.
+func TestTwoFullFollowersOfFiveCatchUpAfterEachFault(t *testing.T) {
+	t.Parallel()
+	for name, injectFault := range quorumFaults {
+		t.Run(name, func(t *testing.T) {
+			runWithTwoFullFollowers(t, pb.MaxClusterVersion, 2, func(t *testing.T, c *testCluster, groups []testGroup) {
+				keyed, large := groups[0], groups[1]
+				keyed.appendKeys(0, 1200)
+				keyed.truncateBefore(1199)
+				for range 10 {
+					large.appendRecords(generateData(1, 100_000))
+				}
+				time.Sleep(10 * time.Second)
+				injectFault(c)
+				require.NoError(t, keyed.tryTruncation(1200))
+				require.NoError(t, large.tryTruncation(1))
+			})
+		})
+	}
+}
