@@ -4,9 +4,8 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/clock"
@@ -25,6 +24,10 @@ type retentionEnforcer struct {
 	*Node
 	// searches holds, by group ID, the last search for expired records, which the next one continues.
 	searches map[uint64]expirySearch
+	// truncatingGroupIDs holds the groups with a truncation in flight, which later rounds skip.
+	truncatingGroupIDs sync.Map
+	// semaphore has an element for each truncation in flight that is younger than retentionInterval.
+	semaphore chan struct{}
 }
 
 type expirySearch struct {
@@ -33,13 +36,14 @@ type expirySearch struct {
 }
 
 func newRetentionEnforcer(n *Node) *retentionEnforcer {
-	return &retentionEnforcer{Node: n, searches: map[uint64]expirySearch{}}
+	return &retentionEnforcer{Node: n, searches: map[uint64]expirySearch{}, semaphore: make(chan struct{}, retentionConcurrency)}
 }
 
 // plannedTruncation is what the retention of view asks for.
 type plannedTruncation struct {
 	view     *replica.View
 	truncate *api.Truncate
+	deadline time.Time
 }
 
 // enforceRetention plans a truncation by the default retention first, and has the meta group confirm that
@@ -52,13 +56,12 @@ func (n *retentionEnforcer) enforceRetention() error {
 	if len(n.searches) > 2*len(views) {
 		clear(n.searches)
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, retentionTimeout)
-	defer cancel()
-	var truncations errgroup.Group
-	truncations.SetLimit(retentionConcurrency)
-	defer truncations.Wait() //nolint:errcheck // The functions return nil.
+	deadline := time.Now().Add(retentionTimeout)
 	var unconfirmed []plannedTruncation
 	for _, view := range views {
+		if _, isTruncating := n.truncatingGroupIDs.Load(view.Descriptor.GroupId); isTruncating {
+			continue
+		}
 		if view.UsesDefaultRetention && !n.retention.Load().isCurrent() {
 			continue // Waiting for a meta group that is unreachable would delay the other groups' next round.
 		}
@@ -66,29 +69,38 @@ func (n *retentionEnforcer) enforceRetention() error {
 		if err != nil && !errors.Is(err, logstore.ErrEntryMissing) && logstore.AsDamagedEntry(err) == nil {
 			return err
 		}
-		switch plan := (plannedTruncation{view, truncate}); {
+		switch plan := (plannedTruncation{view, truncate, deadline}); {
 		case truncate.GetBeforeOffset() <= view.FirstOffset:
 		case view.UsesDefaultRetention:
 			unconfirmed = append(unconfirmed, plan)
 		default:
-			n.startTruncation(ctx, &truncations, plan)
+			n.startTruncation(plan)
 		}
 	}
 	if len(unconfirmed) == 0 {
 		return nil
 	}
-	confirmed := n.fetchDefaultRetention(ctx)
+	confirmed := n.fetchDefaultRetention(n.ctx)
 	for _, plan := range unconfirmed {
 		if plan.view.Retention.EqualVT(confirmed) {
-			n.startTruncation(ctx, &truncations, plan)
+			n.startTruncation(plan)
 		}
 	}
 	return nil
 }
 
-func (n *retentionEnforcer) startTruncation(ctx context.Context, truncations *errgroup.Group, plan plannedTruncation) {
+// startTruncation does not wait for the result, so a group that cannot commit delays no later round.
+func (n *retentionEnforcer) startTruncation(plan plannedTruncation) {
 	view, truncate := plan.view, plan.truncate
-	truncations.Go(func() error {
+	n.semaphore <- struct{}{}
+	n.truncatingGroupIDs.Store(view.Descriptor.GroupId, true)
+	n.background.Go(func() {
+		defer n.truncatingGroupIDs.Delete(view.Descriptor.GroupId)
+		releaseSemaphore := sync.OnceFunc(func() { <-n.semaphore })
+		defer releaseSemaphore()
+		defer time.AfterFunc(retentionInterval, releaseSemaphore).Stop()
+		ctx, cancel := context.WithDeadline(n.ctx, plan.deadline)
+		defer cancel()
 		// A refusal means that a cursor, the policy or the leadership has changed. The next round sees that.
 		request := &api.CommandRequest{GroupId: view.Descriptor.GroupId, Command: &api.CommandRequest_Truncate{Truncate: truncate}}
 		_, err := n.executeCommand(ctx, request, view.Retention)
@@ -96,7 +108,6 @@ func (n *retentionEnforcer) startTruncation(ctx context.Context, truncations *er
 			n.config.Logger.Warn("retention dropped the latest snapshot, which no newer one had replaced",
 				"group", view.Descriptor.Name, "snapshot_offset", view.Snapshot.Offset, "first_offset", truncate.BeforeOffset)
 		}
-		return nil
 	})
 }
 
