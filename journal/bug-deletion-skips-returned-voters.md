@@ -7,3 +7,6 @@
 - **Fix:** before it skips the seal, the deletion probes the lost voters. If one answers, it waits for its registration, and then seals the group or removes that replica too.
 - **Cost:** such a deletion takes up to 1 s longer.
 - **Test:** `TestForcedDeletionNeedsASealWhileALostVoterAnswers`. The tester's script then passed 12 of 12 runs.
+
+A lost voter that accepts connections but cannot open any never registers, so the deletion fails with `unavailable` and names it, until it is stopped or reconnected.
+That is intended: on real processes, such a node still served follower reads of the group.

@@ -68,8 +68,25 @@ func (c *Controller) isUnbalancedFullVoter(g *group, s *store) bool {
 
 // isCopyBlocked reports whether the copy that g has reserved cannot progress, or may need a record without an intact copy.
 func (c *Controller) isCopyBlocked(g *group) bool {
-	hasIntactVoter := slices.ContainsFunc(catalog.ListVoters(g.config), func(storeID uint64) bool {
+	return g.copyTarget != nil && (!c.hasIntactVoter(g) || slices.Contains(g.observed.blocked.storeIDs, g.copyTarget.record.Id))
+}
+
+func (c *Controller) hasIntactVoter(g *group) bool {
+	return slices.ContainsFunc(catalog.ListVoters(g.config), func(storeID uint64) bool {
 		return c.isLive(storeID) && !slices.Contains(g.observed.damagedStores, storeID)
 	})
-	return g.copyTarget != nil && (!hasIntactVoter || slices.Contains(g.observed.blocked.storeIDs, g.copyTarget.record.Id))
+}
+
+// countBlockedMoves returns how many of the unfinished moves from donor may never free its space.
+func (c *Controller) countBlockedMoves(donor *store) (count int) {
+	for _, g := range c.sweepOrder {
+		if g.isOnTarget || catalog.FindMember(g.config, donor.record.Id) == nil || slices.Contains(g.target, donor.record.Id) {
+			continue
+		}
+		hasBlockedLearner := len(g.observed.blocked.storeIDs) > 0 && hasLasted(g.observed.blocked.startTime, copyTargetTimeout, c.now)
+		if hasBlockedLearner || !c.hasIntactVoter(g) || slices.ContainsFunc(g.getTargetStores(), c.isDead) {
+			count++
+		}
+	}
+	return count
 }

@@ -33,6 +33,9 @@ const (
 	lowSpaceBytes = 2 << 30
 	// maxEvacuationCount limits the leaderships that one sweep takes from a store that is low on space.
 	maxEvacuationCount = 128
+
+	// zoneReturnResetDuration is how long after zoneReturnTime a store must keep its replicas to get the shortest zoneReturnDelay again.
+	zoneReturnResetDuration = 3 * time.Hour
 )
 
 // diskState holds the hysteresis of a store's two disk conditions.
@@ -48,8 +51,10 @@ type diskState struct {
 
 // delayZoneReturn doubles the wait whenever the store is full again after it, because its reports omit limits such as inodes.
 func (d *diskState) delayZoneReturn(now time.Time) {
-	if !now.Before(d.zoneReturnTime) {
-		d.zoneReturnDelay = min(max(2*d.zoneReturnDelay, time.Minute), time.Hour)
+	if now.After(d.zoneReturnTime.Add(zoneReturnResetDuration)) {
+		d.zoneReturnDelay = time.Minute
+	} else if !now.Before(d.zoneReturnTime) {
+		d.zoneReturnDelay = min(2*d.zoneReturnDelay, time.Hour)
 	}
 	d.zoneReturnTime = now.Add(d.zoneReturnDelay)
 }
@@ -204,7 +209,7 @@ func compareUtilization(x, y *store) int {
 func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
 	slices.SortStableFunc(groups, func(x, y *group) int { return cmp.Compare(y.sizeBytes, x.sizeBytes) })
 	slices.SortFunc(receivers, compareUtilization)
-	moveCount, searchCount := 0, 0
+	moveCount, searchCount, blockedCount := 0, 0, b.countBlockedMoves(donor)
 	failures := failedSearches{}
 	for _, g := range groups {
 		if (!donor.disk.isFilling() && !donor.blocksImports()) || moveCount == maxDiskMoveCount || searchCount == maxDiskSearchCount {
@@ -221,7 +226,7 @@ func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
 		}
 		searchCount++
 		target := b.allocator.Substitute(g.target, donor.record.Id, receiverIDs, donor.needsSpaceUrgently())
-		if target == nil && !donor.hasSpace() && donor.outgoingCount == 0 && len(receiverIDs) > 0 {
+		if target == nil && !donor.hasSpace() && donor.outgoingCount <= blockedCount && len(receiverIDs) > 0 {
 			target = b.replaceInOtherZone(g, donor, receiverIDs)
 		}
 		if target == nil {

@@ -66,15 +66,7 @@ func TestResizeIsRefusedIfItWouldFillANode(t *testing.T) {
 }
 
 func TestReplicasLeaveAZoneWhoseNodesAreFull(t *testing.T) {
-	t.Parallel()
-	s := newSimulation(t, 1, 4)
-	for _, node := range s.nodes {
-		node.capacityBytes = 62 << 30
-	}
-	groupIDs, full := s.createGroups(10), s.nodes[1]
-	for _, groupID := range groupIDs {
-		s.growGroup(groupID, 10<<20)
-	}
+	s, groupIDs, full := newSmallZoneSimulation(t, 10)
 	full.capacityBytes = 1 << 30
 	s.run(3 * time.Minute)
 	require.Len(t, full.listUserGroups(), len(groupIDs), "a node that is only low on space keeps its zone's replicas")
@@ -197,15 +189,7 @@ func TestAcceptedDecommissioningOfLargeGroupsEnds(t *testing.T) {
 
 // No report says how many side files a node's inodes allow, so only attempts show that the zone is still full.
 func TestFewReplicasLeaveAndReenterAZoneWithoutInodes(t *testing.T) {
-	t.Parallel()
-	s := newSimulation(t, 1, 4)
-	for _, node := range s.nodes {
-		node.capacityBytes = 62 << 30
-	}
-	groupIDs, full := s.createGroups(20), s.nodes[1]
-	for _, groupID := range groupIDs {
-		s.growGroup(groupID, 10<<20)
-	}
+	s, groupIDs, full := newSmallZoneSimulation(t, 20)
 	full.capacityBytes = 10 << 30
 	clear(s.actionCounts)
 	for range 3600 {
@@ -221,13 +205,8 @@ func TestFewReplicasLeaveAndReenterAZoneWithoutInodes(t *testing.T) {
 }
 
 func TestReturnsToAZoneThatFillItAsALearnerBecomeRare(t *testing.T) {
-	t.Parallel()
-	s := newSimulation(t, 1, 4)
-	for _, node := range s.nodes {
-		node.capacityBytes = 62 << 30
-	}
-	groupID, full := s.createGroups(1)[0], s.nodes[1]
-	s.growGroup(groupID, 10<<20)
+	s, groupIDs, full := newSmallZoneSimulation(t, 1)
+	groupID := groupIDs[0]
 	full.capacityBytes = 10 << 30
 	clear(s.actionCounts)
 	for endTime := s.now.Add(time.Hour); s.now.Before(endTime); s.step() {
