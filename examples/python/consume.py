@@ -25,15 +25,13 @@ def sync_directory(directory: Path) -> None:
 @dataclass
 class Consumer:
     group: Group
-    # group_id keeps every request from reaching a later group of the same name.
-    group_id: int
     cursor: str
     next_offset: int
     output_directory: Path
 
     def follow_group(self) -> None:
         """Runs one tail, and returns at the end of a sealed group."""
-        parameters = {"from": self.next_offset, "follow": 1, "group_id": self.group_id}
+        parameters = {"from": self.next_offset, "follow": 1}
         with self.group.open_response("GET", "/records", None, None, **parameters) as response:
             while (line := response.readline()).endswith(b"\n"):
                 page = json.loads(line)
@@ -61,7 +59,7 @@ class Consumer:
 
     def download_remainder(self, record: dict[str, Any], file: BinaryIO) -> None:
         headers = {"Range": f"bytes={file.tell()}-"}
-        with self.group.open_response("GET", f"/records/{record['offset']}", headers, group_id=self.group_id) as response:
+        with self.group.open_response("GET", f"/records/{record['offset']}", headers) as response:
             if response.status != 206:  # A node of an earlier release ignores Range.
                 file.seek(0)
             while data := response.read(1 << 20):
@@ -72,7 +70,7 @@ class Consumer:
     def save_cursor(self, next_offset: int) -> None:
         """Lets the group drop the records below next_offset, so it first syncs their directory entries."""
         sync_directory(self.output_directory)
-        self.group.request_json("PUT", "/cursors/" + quote(self.cursor, safe=""), offset=next_offset, group_id=self.group_id)
+        self.group.request_json("PUT", "/cursors/" + quote(self.cursor, safe=""), offset=next_offset)
         self.next_offset = next_offset
         print(next_offset, flush=True)
 
@@ -92,7 +90,7 @@ def main() -> None:
     group = Group(arguments.addr.split(","), arguments.group)
     status = group.request_json("GET")
     next_offset = status["cursors"].get(arguments.cursor, status["first_offset"])
-    consumer = Consumer(group, status["group_id"], arguments.cursor, next_offset, arguments.output_directory)
+    consumer = Consumer(group, arguments.cursor, next_offset, arguments.output_directory)
     consumer.save_cursor(next_offset)
     group.run_with_retries(consumer.follow_group)
 

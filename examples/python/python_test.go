@@ -195,3 +195,45 @@ func TestConsumerSyncsUnreadableParentDirectory(t *testing.T) {
 	require.NoError(t, err, "%s", output)
 	require.Equal(t, "is_parent_synced True\n0\n", string(output))
 }
+
+// replacedGroupProgram opens the group "files" at --addr, prints a line, and waits for the file sys.argv[3].
+// It then appends at the address in that file, and prints the error code.
+const replacedGroupProgram = `
+import io, pathlib, sys, time
+sys.path.insert(0, ".")
+from sidelog_http import Group, SidelogError
+group, address_path = Group(sys.argv[2].split(","), "files"), pathlib.Path(sys.argv[3])
+print(group.request_json("PUT")["group_id"], flush=True)
+while not address_path.is_symlink():
+    time.sleep(0.01)
+group.addresses = [str(address_path.readlink())]
+try:
+    print(group.request_json("POST", "/records", {"Content-Length": "1"}, io.BytesIO(b"x")))
+except SidelogError as error:
+    print(error.code)
+`
+
+func TestRequestsReachNoLaterGroupOrCluster(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		devtest.SkipUnlessCI(t, "python3 is not installed")
+	}
+	first, second := devtest.StartCluster(t, devcluster.Config{}), devtest.StartCluster(t, devcluster.Config{})
+	programPath := filepath.Join(t.TempDir(), "program.py")
+	require.NoError(t, os.WriteFile(programPath, []byte(replacedGroupProgram), 0o644))
+	appendAfterReplacement := func(target *devcluster.Cluster) string {
+		addressPath := filepath.Join(t.TempDir(), "address")
+		program := startScript(t.Context(), t, programPath, first.Addresses(), addressPath)
+		program.readLine()
+		c := devtest.NewClient(t, client.Config{Addresses: target.Addresses()})
+		if target == first {
+			group, err := c.OpenGroup(t.Context(), "files")
+			require.NoError(t, err)
+			require.NoError(t, group.Delete(t.Context(), false))
+		}
+		_, err := c.CreateGroup(t.Context(), "files", 3)
+		require.NoError(t, err)
+		require.NoError(t, os.Symlink(target.Addresses()[0], addressPath))
+		return program.readLine()
+	}
+	require.Equal(t, []string{"wrong_cluster", "group_not_found"}, []string{appendAfterReplacement(second), appendAfterReplacement(first)})
+}

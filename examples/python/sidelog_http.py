@@ -44,6 +44,8 @@ class Group:
         self.path = "/v1/groups/" + quote(name, safe="")
         self.socket_timeout_s = MIN_SOCKET_TIMEOUT_S
         self.last_response_time = time.monotonic()
+        # The IDs of the first response keep every request from reaching another cluster, or a later group of the same name.
+        self.pinned_ids: dict[str, int | str] = {}
 
     def run_with_retries(self, operation: Callable[[], Result]) -> Result:
         """Repeats the idempotent operation until no request has succeeded for RETRY_TIMEOUT_S."""
@@ -66,7 +68,7 @@ class Group:
         self, method: str, suffix: str, headers: Mapping[str, str] | None = None, body: BinaryIO | None = None, **parameters: int
     ) -> Iterator[HTTPResponse]:
         """Makes one attempt and follows its redirects, whose number the nodes limit."""
-        url = urlsplit(f"http://{self.addresses[0]}{self.path}{suffix}?{urlencode(parameters)}")
+        url = urlsplit(f"http://{self.addresses[0]}{self.path}{suffix}?{urlencode(self.pinned_ids | parameters)}")
         while True:
             with closing(HTTPConnection(url.netloc, timeout=self.socket_timeout_s, blocksize=1 << 20)) as connection:
                 if body is not None:
@@ -88,10 +90,15 @@ class Group:
     def request_json(
         self, method: str, suffix: str = "", headers: Mapping[str, str] | None = None, body: BinaryIO | None = None, **parameters: int
     ) -> dict[str, Any]:
-        """Returns the response to an idempotent request."""
+        """Returns the response to an idempotent request. The first one must create the group or get its status."""
 
         def send_request() -> dict[str, Any]:
             with self.open_response(method, suffix, headers, body, **parameters) as response:
-                return dict(json.load(response))
+                result = dict(json.load(response))
+            if not self.pinned_ids:
+                self.pinned_ids["group_id"] = result["group_id"]
+            if cluster_id := response.headers["Sidelog-Cluster-Id"]:  # A node that is starting or stopping omits it.
+                self.pinned_ids.setdefault("cluster_id", cluster_id)
+            return result
 
         return self.run_with_retries(send_request)
