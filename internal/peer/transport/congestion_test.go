@@ -101,3 +101,39 @@ func TestPartitionEndsTheSessionsOfACongestedLink(t *testing.T) {
 		require.False(t, peers[0].inbound.hasSession() || peers[1].inbound.hasSession())
 	})
 }
+
+// A congested link can be silent for a retransmission timeout. Replacing its sessions would discard the frame in transit.
+func TestSessionsOfACongestedLinkOutlastShortPartitions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, a, b := startPair(t)
+		network.SetBandwidth("host1", 32<<10)
+		require.True(t, a.Send(2, make([]byte, 1<<20)))
+		sender, receiver := a.getOrCreatePeer(2), b.getOrCreatePeer(1)
+		senderSession, receiverSession := sender.session.Load(), receiver.session.Load()
+		for range 3 {
+			advanceTime(5 * time.Second)
+			network.Partition("host1", "host2")
+			advanceTime(3 * time.Second)
+			require.Same(t, senderSession, sender.session.Load())
+			require.Same(t, receiverSession, receiver.session.Load())
+			network.Heal()
+		}
+		advanceTime(40 * time.Second)
+		require.Len(t, b.takeFrames(), 1)
+	})
+}
+
+// Bytes are not measured while pings are on time, so only the pings show that the peer was active then.
+func TestPingsResetTheInactivityOfACongestedLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, a, _ := startPair(t)
+		p := a.getOrCreatePeer(2)
+		p.congestion.remainingTicks.Store(congestionTicks)
+		advanceTime(10 * time.Second)
+		network.Partition("host1", "host2")
+		advanceTime(3600 * time.Millisecond)
+		require.NotNil(t, p.session.Load())
+		advanceTime(800 * time.Millisecond)
+		require.Nil(t, p.session.Load())
+	})
+}
