@@ -96,7 +96,10 @@ func TestCreationWaitsForUnknownNodes(t *testing.T) {
 		require.Nil(t, route.Error)
 
 		l.inspect(func(c *control.Controller) {
-			c.Plan(startTime.Add(10 * time.Second))
+			// A single step would be a pause of the leader, which proves no silence.
+			for elapsed := 4 * time.Second; elapsed <= 10*time.Second; elapsed += time.Second {
+				c.Plan(startTime.Add(elapsed))
+			}
 			l.committedRound = 1
 			close(l.roundDone)
 		})

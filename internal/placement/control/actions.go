@@ -81,7 +81,7 @@ func (q actionQueue) takeBatches(table *storeTable) (batches []*Batch) {
 
 // Complete takes in one result for each action of batch.
 func (c *Controller) Complete(batch *Batch, results []*metapb.ActionResult, now time.Time) {
-	c.now = now
+	c.advanceTime(now)
 	s := c.getOrAddStore(batch.StoreID)
 	for i, action := range batch.Actions {
 		result := results[i]

@@ -29,7 +29,7 @@ type refusal struct {
 // AdmitReport precedes Report, and returns an error if the report must be
 // dropped. probeError says why the reporter was not reached at its address, or is nil.
 func (c *Controller) AdmitReport(request *metapb.ReportRequest, probeError error, now time.Time) error {
-	c.now = now
+	c.advanceTime(now)
 	maps.DeleteFunc(c.refusals, func(_ uint64, r refusal) bool { return now.Sub(r.time) > livenessTimeout })
 	status, err := request.Status, probeError
 	if err == nil {

@@ -114,6 +114,8 @@ type Controller struct {
 	issuerToken          uint64
 	directoryVersion     uint64
 	lastSweep, nextSweep time.Time
+	// pauseEndTime is that of the last sweep that followed the previous one by more than minPauseDuration.
+	pauseEndTime time.Time
 
 	// The output of the next Plan.
 	mutation    *metapb.Mutation
@@ -194,7 +196,7 @@ type Plan struct {
 
 // Plan advances the time to now and returns the next work.
 func (c *Controller) Plan(now time.Time) Plan {
-	c.now = now
+	c.advanceTime(now)
 	if !now.Before(c.nextSweep) {
 		c.sweep()
 		c.nextSweep = now.Add(sweepInterval)

@@ -17,6 +17,9 @@ import (
 // maxUnknownDuration is how long a store that answers probes may take to complete its first report.
 const maxUnknownDuration = 30 * time.Second
 
+// minPauseDuration is the gap in the controller's activity beyond which the stores' silence may be its own.
+const minPauseDuration = livenessTimeout / 2
+
 // reportWait is the controller's wait for a store's first complete report.
 type reportWait struct {
 	// deadline is when the wait ends or has ended. Signs of life move it, up to maxDeadline.
@@ -32,6 +35,16 @@ func (w *reportWait) moveDeadline(now time.Time, timeout time.Duration) {
 	if now.Before(w.deadline) {
 		w.deadline = now.Add(min(timeout, w.maxDeadline.Sub(now)))
 	}
+}
+
+// advanceTime sets the time of an event. After a pause it renews the running report waits, because the leader could not probe meanwhile.
+func (t *storeTable) advanceTime(now time.Time) {
+	if gap := now.Sub(t.now); gap > minPauseDuration {
+		for _, s := range t.stores {
+			s.wait.moveDeadline(t.now, gap+livenessTimeout)
+		}
+	}
+	t.now = now
 }
 
 // IsLivenessUnknown reports whether the store is not live only because its report is still awaited.

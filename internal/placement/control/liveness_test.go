@@ -86,6 +86,48 @@ func TestPausedControllerCallsNoNodeDown(t *testing.T) {
 	require.Zero(t, s.controller.GetStatus().UnavailableGroupCount)
 }
 
+func TestPauseOfTheControllerIsNoSilenceOfTheNodes(t *testing.T) {
+	for name, pauseController := range map[string]func(*simulation) time.Time{
+		"before the first reports": func(s *simulation) time.Time {
+			s.restartController()
+			return s.now.Add(2 * livenessTimeout)
+		},
+		"twice": func(s *simulation) time.Time {
+			s.controller.Plan(s.now.Add(2 * livenessTimeout))
+			return s.now.Add(4 * livenessTimeout)
+		},
+		"for most of livenessTimeout": func(s *simulation) time.Time {
+			s.controller.Plan(s.now.Add(livenessTimeout - ReportInterval))
+			return s.now.Add(livenessTimeout + RetryInterval)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSimulation(t, 1, 3)
+			s.run(5 * time.Second)
+			now := pauseController(s)
+			c := s.controller
+			c.Plan(now)
+			_, err := c.CreateGroup("new", 3)
+			require.True(t, NeedsLiveness(err), err)
+			require.Zero(t, countDownNodes(c.GetStatus()))
+			for range livenessTimeout / ReportInterval {
+				now = now.Add(ReportInterval)
+				c.Plan(now)
+			}
+			require.Equal(t, 3, countDownNodes(c.GetStatus()), "the nodes were silent after the pause too")
+		})
+	}
+}
+
+func TestRepeatedPausesDoNotExceedMaxUnknownDuration(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	s.restartController()
+	for elapsed := time.Duration(0); elapsed <= maxUnknownDuration; elapsed += 3 * time.Second {
+		s.controller.Plan(s.now.Add(elapsed))
+	}
+	require.Equal(t, 3, countDownNodes(s.controller.GetStatus()))
+}
+
 func TestGroupInCreationIsNotUnavailable(t *testing.T) {
 	s := newSimulation(t, 1, 3)
 	s.lossPercent = 100

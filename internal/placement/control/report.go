@@ -16,7 +16,7 @@ const allReplicaIDs = math.MaxUint64
 // Report takes in one report. The caller adds the committed directory and
 // default retention to the response.
 func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metapb.ReportResponse {
-	c.now = now
+	c.advanceTime(now)
 	s := c.registerStore(request.Status)
 	if request.Sequence == 0 {
 		s.sessionID, s.nextSequence, s.sessionTime = request.SessionId, 0, now

@@ -108,11 +108,13 @@ func (s *store) hasSpace() bool { return !health.IsFull(s.status.GetSpace()) }
 // refreshStores updates liveness, and resets the tallies for countGroup.
 func (c *Controller) refreshStores() {
 	// After a pause of this process, the stores' silence may be its own.
-	wasPaused := c.now.Sub(c.lastSweep) > livenessTimeout/2
+	if c.now.Sub(c.lastSweep) > minPauseDuration {
+		c.pauseEndTime = c.now
+	}
 	c.lastSweep = c.now
 	for _, s := range c.stores {
 		if s.live && c.now.Sub(s.lastReport) > livenessTimeout {
-			if s.live = false; wasPaused {
+			if s.live = false; s.lastReport.Before(c.pauseEndTime) {
 				s.wait = startReportWait(c.now)
 			}
 		}
