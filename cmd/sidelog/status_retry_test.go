@@ -32,7 +32,9 @@ func (c *leaderlessCluster) GetNodeStatus(context.Context, *api.GetNodeStatusReq
 	return &api.NodeStatus{ClusterId: 1}, nil
 }
 
-func (c *leaderlessCluster) startServer(t *testing.T) shell {
+func (c *leaderlessCluster) startServer(t *testing.T) shell { return startMockNode(t, c) }
+
+func startMockNode(t *testing.T, c api.ClusterServer) shell {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()

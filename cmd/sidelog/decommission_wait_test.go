@@ -1,0 +1,38 @@
+package main
+
+import (
+	"context"
+	"testing"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// decommissioningCluster is a mock node that accepts a decommissioning and then fails the wait for its end.
+type decommissioningCluster struct {
+	leaderlessCluster
+	node *api.NodeStatus
+}
+
+func (*decommissioningCluster) ResolveGroups(context.Context, *api.ResolveGroupsRequest) (*api.Routes, error) {
+	return &api.Routes{}, nil
+}
+
+func (c *decommissioningCluster) SetNodeState(context.Context, *api.SetNodeStateRequest) (*api.NodeStatus, error) {
+	return c.node, nil
+}
+
+// GetClusterStatus ends the wait as --timeout would, but independently of the machine's speed.
+func (*decommissioningCluster) GetClusterStatus(context.Context, *api.GetClusterStatusRequest) (*api.ClusterStatus, error) {
+	return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "injected failure")
+}
+
+func TestUnfinishedDecommissioningNamesItsCauses(t *testing.T) {
+	t.Parallel()
+	for expectedPattern, node := range map[string]*api.NodeStatus{
+		"may need its lost store, or its disk has not confirmed their removal; .* stop a node whose disk hangs": {Live: true},
+		"still has 2 replicas and leads 1": {Live: true, ReplicaCount: 2, LeaderCount: 1},
+	} {
+		node.State = api.NodeState_NODE_STATE_DECOMMISSIONING
+		startMockNode(t, &decommissioningCluster{node: node}).requireFailure(expectedPattern+": injected failure", "node", "decommission", "node:1", "--wait")
+	}
+}
