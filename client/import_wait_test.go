@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -288,14 +289,28 @@ func importBesideUnavailableObject(f *fixture, timeout time.Duration, onStat fun
 
 // The retry may find a missing object, after which nothing may have been sent.
 func testImportSendsNothingBeforeItRetriesASlowCheck(t *testing.T, f *fixture) {
-	var statCount atomic.Int64
-	require.Error(t, importBesideUnavailableObject(f, 6*time.Second, func(ctx context.Context) {
-		if statCount.Add(1) == 1 {
-			time.Sleep(3100 * time.Millisecond) // This exceeds electionTime.
-		} else {
-			<-ctx.Done()
-		}
-	}))
+	groups := f.createGroups(2)
+	object := client.ImportFile{GroupName: groups[1].Name(), Path: "test://part", Store: &recoveringStore{}}
+	results, _ := f.client.Import(f.ctx, []client.ImportFile{makeImportFile(groups[0], "local", "A"), object}, client.ImportOptions{FailedCheckScope: client.BlockImport})
+	require.ErrorIs(t, results[1].Err, fs.ErrNotExist)
+	require.ErrorIs(t, results[0].Err, client.ErrNotSent)
+	status, err := groups[0].GetStatus(f.ctx, client.ReadOptions{})
+	require.NoError(t, err)
+	require.Zero(t, status.NextOffset)
+}
+
+// recoveringStore fails its first inspection slowly, and then has no object.
+type recoveringStore struct {
+	client.ObjectStore
+	statCount atomic.Int64
+}
+
+func (s *recoveringStore) Stat(context.Context, string) (client.ObjectInfo, error) {
+	if s.statCount.Add(1) > 1 {
+		return client.ObjectInfo{}, fs.ErrNotExist
+	}
+	time.Sleep(3100 * time.Millisecond) // This exceeds electionTime.
+	return client.ObjectInfo{}, client.ErrStoreUnavailable
 }
 
 func testUnansweredInspectionDelaysNoOtherGroup(t *testing.T, f *fixture) {
