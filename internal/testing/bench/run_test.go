@@ -3,7 +3,9 @@ package bench
 import (
 	"context"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -33,6 +35,19 @@ func requireEmptyDirectory(t *testing.T, directory string) {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+// extendUntilPositive doubles duration until every figure of one run is positive, because a benchmark counts only
+// the operations that end in its window. A failed assertion of runBenchmark fails the test at any duration.
+func extendUntilPositive(t *testing.T, duration time.Duration, runBenchmark func(time.Duration) map[string]float64) {
+	t.Helper()
+	for ; ; duration *= 2 {
+		figures := runBenchmark(duration)
+		if slices.Min(slices.Collect(maps.Values(figures))) > 0 {
+			return
+		}
+		require.Less(t, duration, 20*time.Second, "a figure is not positive: %v", figures)
+	}
 }
 
 func TestRunSurvivesFaults(t *testing.T) {
@@ -106,16 +121,18 @@ func TestClientsShareAClusterAndDeleteOnlyTheirGroups(t *testing.T) {
 		}
 		return clients.Wait()
 	}
-	if err = runClients(5 * time.Second); err != nil && strings.Contains(err.Error(), "after the start time") {
-		err = runClients(time.Minute)
-	}
-	require.NoError(t, err)
-	report, err := Merge(parts)
-	require.NoError(t, err)
-	require.Empty(t, report.Checks.Errors)
-	require.EqualValues(t, 9*3+3*5, report.Checks.ReplicaCount)
-	require.Positive(t, report.ImportMiBPerSecond)
-	require.Positive(t, report.Checks.TruncationCount)
+	extendUntilPositive(t, config.Duration, func(duration time.Duration) map[string]float64 {
+		config.Duration = duration
+		if err = runClients(5 * time.Second); err != nil && strings.Contains(err.Error(), "after the start time") {
+			err = runClients(time.Minute)
+		}
+		require.NoError(t, err)
+		report, err := Merge(parts)
+		require.NoError(t, err)
+		require.Empty(t, report.Checks.Errors)
+		require.EqualValues(t, 9*3+3*5, report.Checks.ReplicaCount)
+		return map[string]float64{"imports": report.ImportMiBPerSecond, "truncations": float64(report.Checks.TruncationCount)}
+	})
 
 	routes, err := c.ListGroups(t.Context(), "bench")
 	require.NoError(t, err)
@@ -146,28 +163,32 @@ func TestCanceledRunDeletesItsData(t *testing.T) {
 func TestRunWithBatchesConsumersAndLeaderReads(t *testing.T) {
 	config := newLightConfig(t)
 	config.BatchRecordBytes, config.ConsumerCount, config.LeaderReadRate = 4000, 2, 100
-	config.Idle, config.SmallOnly, config.Duration = time.Second, 0, 2*time.Second
+	config.Idle, config.SmallOnly = time.Second, 0
 	config.SmallBytes, config.MeanSmallBytes = 300, 1024
-	report, err := Run(t.Context(), config)
-	require.NoError(t, err)
-	require.Empty(t, report.Checks.Errors)
-	require.Equal(t, "idle", report.Timeline[0].Phase)
-	require.Positive(t, report.IdleP99)
-	require.Positive(t, report.ImportMiBPerSecond)
-	require.Positive(t, report.ConsumerMiBPerSecond)
-	require.Positive(t, report.LeaderReadsPerSecond)
-	require.Positive(t, report.Checks.TruncationCount)
-	require.Zero(t, report.Checks.ReadErrorCount)
+	extendUntilPositive(t, 2*time.Second, func(duration time.Duration) map[string]float64 {
+		config.Duration = duration
+		report, err := Run(t.Context(), config)
+		require.NoError(t, err)
+		require.Empty(t, report.Checks.Errors)
+		require.Equal(t, "idle", report.Timeline[0].Phase)
+		require.Positive(t, report.IdleP99)
+		require.Zero(t, report.Checks.ReadErrorCount)
+		return map[string]float64{
+			"imports": report.ImportMiBPerSecond, "consumers": report.ConsumerMiBPerSecond,
+			"leader reads": report.LeaderReadsPerSecond, "truncations": float64(report.Checks.TruncationCount),
+		}
+	})
 }
 
 func TestMixedLoadReportsEachSizeClass(t *testing.T) {
 	t.Parallel()
-	report := runBenchCommand(t, "--mixed --import-rate 8 --medium-rate 20 --burst-rate 1000 --leader-read-rate 50")
-	require.Positive(t, report.SmallPerSecond)
-	require.Positive(t, report.MediumMiBPerSecond)
-	require.Positive(t, report.ImportMiBPerSecond)
-	require.Positive(t, report.ConsumerMiBPerSecond)
-	require.Positive(t, report.SlowConsumerMiBPerSecond)
+	extendUntilPositive(t, 3*time.Second, func(duration time.Duration) map[string]float64 {
+		report := runBenchCommand(t, "--mixed --import-rate 8 --medium-rate 20 --burst-rate 1000 --leader-read-rate 50 --duration "+duration.String())
+		return map[string]float64{
+			"small writes": report.SmallPerSecond, "medium writes": report.MediumMiBPerSecond, "imports": report.ImportMiBPerSecond,
+			"consumers": report.ConsumerMiBPerSecond, "slow consumers": report.SlowConsumerMiBPerSecond,
+		}
+	})
 }
 
 func TestRunWithTLS(t *testing.T) {
