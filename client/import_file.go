@@ -23,6 +23,8 @@ type plannedFile struct {
 	// index is the file's position in the import's list.
 	index    int
 	identity *api.ImportFile
+	// localID is the zero value until the fingerprints of a local file have been read.
+	localID sourceid.File
 	// info is the version that the import saves. It is nil until the source has been inspected.
 	info *ObjectInfo
 	// firstListing is set if an earlier ImportFile of the group is the same file.
@@ -192,7 +194,8 @@ func (f *plannedFile) wasMovedFrom(check *api.ImportCheck) bool {
 		return false // It may be another link.
 	}
 	_, err := os.Stat(source)
-	return fingerprint != 0 && errors.Is(err, fs.ErrNotExist) || f.isSameFile(source)
+	isProven := fingerprint != 0 && (f.hasPathOf(location) || f.localID.ExcludesInodeReuse(saved.SourceVersion))
+	return isProven && errors.Is(err, fs.ErrNotExist) || f.isSameFile(source)
 }
 
 // isSameFile reports whether path has the file's inode.

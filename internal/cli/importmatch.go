@@ -139,10 +139,11 @@ func (m *fileMatcher) findByLastInode(file *importFile) *pb.KeyRecord {
 		return nil
 	}
 	id, err := sourceid.IdentifyFile(file.path)
-	if err != nil || id.HasHardLinks {
+	record := m.byLastInode[id.EntryFingerprint]
+	if err != nil || id.HasHardLinks || !id.ExcludesInodeReuse(record.GetImportFile().GetSourceVersion()) {
 		return nil
 	}
-	return m.filterMovedFile(file, m.byLastInode[id.EntryFingerprint])
+	return m.filterMovedFile(file, record)
 }
 
 // findByLastPath omits a record that a correction with other bytes has superseded.
@@ -263,7 +264,7 @@ func (m *fileMatcher) findByResolvedPath(file *importFile) *pb.KeyRecord {
 func (m *fileMatcher) findByFingerprint(file *importFile) *pb.KeyRecord {
 	id, err := sourceid.IdentifyFile(file.path)
 	record := m.filterByID(file, m.byFingerprint[id.Fingerprint])
-	if err != nil || record == nil {
+	if err != nil || record == nil || !id.ExcludesInodeReuse(record.ImportFile.SourceVersion) {
 		return nil
 	}
 	// A further link to the saved file is another file.

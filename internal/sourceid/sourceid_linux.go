@@ -15,6 +15,7 @@ func IdentifyFile(path string) (File, error) {
 	return File{
 		Fingerprint: hashValues(target.Ino, getUnixNs(target.Btime)), EntryFingerprint: hashValues(entry.Ino, getUnixNs(entry.Btime)),
 		HasHardLinks: entry.Nlink > 1, Version: hashValues(target.Ino, target.Size, getUnixNs(target.Mtime), getUnixNs(target.Ctime)),
+		hasBirthTime: target.Mask&unix.STATX_BTIME != 0, hasPreciseChangeTime: target.Ctime.Nsec != 0,
 	}, nil
 }
 
