@@ -2249,8 +2249,11 @@ type ListKeysResponse struct {
 	LastRecordTerm uint64 `protobuf:"varint,10,opt,name=last_record_term,json=lastRecordTerm,proto3" json:"last_record_term,omitempty"`
 	// Set with status once the group has issued an offset at cluster version 4.
 	LeaderHistory *LeaderHistory `protobuf:"bytes,11,opt,name=leader_history,json=leaderHistory,proto3" json:"leader_history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set with status if a recovery has suspended a retention that truncates or follows the default.
+	// status.retention is then the policy in effect, which truncates nothing.
+	SuspendedRetention *Retention `protobuf:"bytes,12,opt,name=suspended_retention,json=suspendedRetention,proto3" json:"suspended_retention,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ListKeysResponse) Reset() {
@@ -2328,6 +2331,13 @@ func (x *ListKeysResponse) GetLastRecordTerm() uint64 {
 func (x *ListKeysResponse) GetLeaderHistory() *LeaderHistory {
 	if x != nil {
 		return x.LeaderHistory
+	}
+	return nil
+}
+
+func (x *ListKeysResponse) GetSuspendedRetention() *Retention {
+	if x != nil {
+		return x.SuspendedRetention
 	}
 	return nil
 }
@@ -4581,7 +4591,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x0fListKeysRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12%\n" +
-	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\xf6\x02\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\xbe\x03\n" +
 	"\x10ListKeysResponse\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.sidelog.v1.SavedKeyR\x04keys\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12*\n" +
@@ -4590,7 +4600,8 @@ const file_api_log_proto_rawDesc = "" +
 	"\fissuer_token\x18\t \x01(\x06H\x00R\vissuerToken\x88\x01\x01\x12(\n" +
 	"\x10last_record_term\x18\n" +
 	" \x01(\x04R\x0elastRecordTerm\x12@\n" +
-	"\x0eleader_history\x18\v \x01(\v2\x19.sidelog.v1.LeaderHistoryR\rleaderHistoryB\x0f\n" +
+	"\x0eleader_history\x18\v \x01(\v2\x19.sidelog.v1.LeaderHistoryR\rleaderHistory\x12F\n" +
+	"\x13suspended_retention\x18\f \x01(\v2\x15.sidelog.v1.RetentionR\x12suspendedRetentionB\x0f\n" +
 	"\r_issuer_tokenJ\x04\b\x04\x10\b\"L\n" +
 	"\rLeaderHistory\x12#\n" +
 	"\rfirst_offsets\x18\x01 \x03(\x04R\ffirstOffsets\x12\x16\n" +
@@ -4898,60 +4909,61 @@ var file_api_log_proto_depIdxs = []int32{
 	55, // 28: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
 	31, // 29: sidelog.v1.ListKeysResponse.kept_logs:type_name -> sidelog.v1.KeptLog
 	30, // 30: sidelog.v1.ListKeysResponse.leader_history:type_name -> sidelog.v1.LeaderHistory
-	56, // 31: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
-	0,  // 32: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
-	33, // 33: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
-	0,  // 34: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
-	0,  // 35: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
-	33, // 36: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
-	34, // 37: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
-	42, // 38: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
-	35, // 39: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
-	57, // 40: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
-	47, // 41: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
-	48, // 42: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
-	49, // 43: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
-	50, // 44: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
-	51, // 45: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
-	52, // 46: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
-	46, // 47: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
-	44, // 48: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
-	0,  // 49: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
-	54, // 50: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
-	58, // 51: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
-	52, // 52: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
-	45, // 53: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
-	9,  // 54: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
-	11, // 55: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
-	13, // 56: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
-	20, // 57: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
-	22, // 58: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
-	26, // 59: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
-	28, // 60: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
-	34, // 61: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
-	36, // 62: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
-	38, // 63: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
-	40, // 64: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
-	43, // 65: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
-	53, // 66: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
-	10, // 67: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
-	12, // 68: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
-	17, // 69: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
-	21, // 70: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
-	24, // 71: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
-	27, // 72: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
-	29, // 73: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
-	35, // 74: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
-	37, // 75: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
-	39, // 76: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
-	41, // 77: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
-	55, // 78: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
-	55, // 79: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
-	67, // [67:80] is the sub-list for method output_type
-	54, // [54:67] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	52, // 31: sidelog.v1.ListKeysResponse.suspended_retention:type_name -> sidelog.v1.Retention
+	56, // 32: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	0,  // 33: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
+	33, // 34: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
+	0,  // 35: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
+	0,  // 36: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
+	33, // 37: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
+	34, // 38: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
+	42, // 39: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
+	35, // 40: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
+	57, // 41: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
+	47, // 42: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
+	48, // 43: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
+	49, // 44: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
+	50, // 45: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
+	51, // 46: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
+	52, // 47: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
+	46, // 48: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
+	44, // 49: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
+	0,  // 50: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
+	54, // 51: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
+	58, // 52: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
+	52, // 53: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
+	45, // 54: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
+	9,  // 55: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
+	11, // 56: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
+	13, // 57: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
+	20, // 58: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
+	22, // 59: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
+	26, // 60: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
+	28, // 61: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
+	34, // 62: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
+	36, // 63: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
+	38, // 64: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
+	40, // 65: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
+	43, // 66: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
+	53, // 67: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
+	10, // 68: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
+	12, // 69: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
+	17, // 70: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
+	21, // 71: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
+	24, // 72: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
+	27, // 73: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
+	29, // 74: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
+	35, // 75: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
+	37, // 76: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
+	39, // 77: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
+	41, // 78: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
+	55, // 79: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
+	55, // 80: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
+	68, // [68:81] is the sub-list for method output_type
+	55, // [55:68] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_api_log_proto_init() }

@@ -803,6 +803,7 @@ func (m *ListKeysResponse) CloneVT() *ListKeysResponse {
 	r.OriginalGroupId = m.OriginalGroupId
 	r.LastRecordTerm = m.LastRecordTerm
 	r.LeaderHistory = m.LeaderHistory.CloneVT()
+	r.SuspendedRetention = m.SuspendedRetention.CloneVT()
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*SavedKey, len(rhs))
 		for k, v := range rhs {
@@ -2638,6 +2639,9 @@ func (this *ListKeysResponse) EqualVT(that *ListKeysResponse) bool {
 		return false
 	}
 	if !this.LeaderHistory.EqualVT(that.LeaderHistory) {
+		return false
+	}
+	if !this.SuspendedRetention.EqualVT(that.SuspendedRetention) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5602,6 +5606,16 @@ func (m *ListKeysResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspendedRetention != nil {
+		size, err := m.SuspendedRetention.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.LeaderHistory != nil {
 		size, err := m.LeaderHistory.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8337,6 +8351,10 @@ func (m *ListKeysResponse) SizeVT() (n int) {
 	}
 	if m.LeaderHistory != nil {
 		l = m.LeaderHistory.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SuspendedRetention != nil {
+		l = m.SuspendedRetention.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -13850,6 +13868,42 @@ func (m *ListKeysResponse) UnmarshalVT(dAtA []byte) error {
 				m.LeaderHistory = &LeaderHistory{}
 			}
 			if err := m.LeaderHistory.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SuspendedRetention == nil {
+				m.SuspendedRetention = &Retention{}
+			}
+			if err := m.SuspendedRetention.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -23125,6 +23179,42 @@ func (m *ListKeysResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.LeaderHistory = &LeaderHistory{}
 			}
 			if err := m.LeaderHistory.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SuspendedRetention == nil {
+				m.SuspendedRetention = &Retention{}
+			}
+			if err := m.SuspendedRetention.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

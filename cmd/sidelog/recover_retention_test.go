@@ -32,6 +32,14 @@ func TestRecoveryThatLosesACursorTruncatesNothingUntilTheRetentionIsSetAgain(t *
 	require.Contains(t, sh.run("group", "set", "g", "--replicas", "3"), "suspended by a recovery")
 	require.Equal(t, "first\nsecond\n", sh.run("read", "g"))
 
+	backupDirectory := t.TempDir()
+	sh.run("backup", backupDirectory)
+	sh.run("restore", backupDirectory) // The recovered group matches its own copy.
+	_, stderr, err = sh.tryRun("restore", backupDirectory, "--as", "copy", "--allow-drop")
+	require.NoError(t, err, stderr)
+	require.Contains(t, sh.run("group", "set", "copy", "--replicas", "3"), "keep all")
+	require.Contains(t, stderr, "a recovery had suspended its retention {truncate_consumed:")
+
 	sh.run("cursor", "set", "g", "slow", "1")
 	require.NotContains(t, sh.run("group", "set", "g", "--truncate-consumed"), "suspended")
 	waitUntil(t, "the consumed record is truncated", func() bool { return sh.getGroupStatus("g").FirstOffset == 1 })

@@ -19,6 +19,7 @@ func saveIdentity(page *api.ListKeysResponse, catalogToken uint64) {
 	}
 	identity := &backuppb.LogIdentity{
 		IssuerToken: *page.IssuerToken, LastRecordTerm: page.LastRecordTerm, LeaderToken: findLeaderToken(page.LeaderHistory, page.Status.NextOffset),
+		SuspendedRetention: page.SuspendedRetention,
 	}
 	if identity.IssuerToken == 0 {
 		identity.CatalogToken = catalogToken

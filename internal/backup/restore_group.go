@@ -88,6 +88,9 @@ func (r *groupRestorer) restoreCopy(ctx context.Context, name string) error {
 	if err := r.fillGroup(ctx, status); err != nil {
 		return err
 	}
+	if suspended := r.getSuspendedRetention(); suspended != nil {
+		r.addWarning("group %s truncates nothing, because a recovery had suspended its retention {%v}; check its cursors, and set a policy with 'sidelog group set'", name, suspended)
+	}
 	return explainResizeError(resizeError)
 }
 
@@ -139,12 +142,14 @@ func (r *groupRestorer) compareExistingGroup(ctx context.Context, status *api.Gr
 	case getReplicaCount(r.group, status) != r.getSavedReplicaCount():
 		return fmt.Errorf("it has %d replicas, and the backup %d", getReplicaCount(r.group, status), r.getSavedReplicaCount())
 	}
+	if suspended := r.getSuspendedRetention(); suspended != nil && hasRetention(status, suspended) {
+		return nil
+	}
 	return r.compareRetention(status)
 }
 
 func (r *groupRestorer) compareRetention(status *api.GroupStatus) error {
-	retention := r.getRetention()
-	if retention.UseClusterDefault != status.Retention.GetUseClusterDefault() || (!retention.UseClusterDefault && !retention.EqualVT(status.Retention)) {
+	if retention := r.getRetention(); !hasRetention(status, retention) {
 		return fmt.Errorf("its retention is {%v}, expected {%v}", status.Retention, retention)
 	}
 	return nil

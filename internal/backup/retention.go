@@ -22,6 +22,19 @@ func (r *groupRestorer) getRetention() *api.Retention {
 	return pb.CopyRetention(retention) // A cluster refuses the unknown fields that an earlier release stored.
 }
 
+// getSuspendedRetention returns the policy that was suspended in the saved group, or nil. options.Retention supersedes it.
+func (r *groupRestorer) getSuspendedRetention() *api.Retention {
+	if r.options.Retention != nil {
+		return nil
+	}
+	return loadIdentity(r.saved).GetSuspendedRetention()
+}
+
+// hasRetention ignores the values of the cluster's default.
+func hasRetention(status *api.GroupStatus, retention *api.Retention) bool {
+	return retention.UseClusterDefault == status.Retention.GetUseClusterDefault() && (retention.UseClusterDefault || retention.EqualVT(status.Retention))
+}
+
 // checkRetention refuses a policy that would drop restored records at once.
 func (r *groupRestorer) checkRetention() error {
 	if r.options.AllowDrop {

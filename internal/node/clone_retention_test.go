@@ -57,6 +57,33 @@ func TestCloneTruncatesNothingUntilItsRetentionIsSetAgain(t *testing.T) {
 	}
 }
 
+func TestBackupStatusOfACloneTruncatesNothing(t *testing.T) {
+	for name, test := range map[string]struct{ retention, expected *api.Retention }{
+		"default":     {&api.Retention{UseClusterDefault: true}, &api.Retention{}},
+		"drop oldest": {&api.Retention{MaxBytes: 100, DropOldest: true}, &api.Retention{}},
+		"byte limit":  {&api.Retention{MaxBytes: 100, MaxAgeMs: 60_000, TruncateConsumed: true}, &api.Retention{MaxBytes: 100}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				g := c.createGroup()
+				g.setRetention(test.retention)
+				survivor := g.getLeader()
+				clone, _, err := g.cloneReplica(survivor)
+				require.NoError(t, err)
+				clone.addOtherVoters(survivor)
+				requireRetentions := func(expected, expectedSuspended *api.Retention) {
+					page, err := clone.getLeader().ListKeys(t.Context(), &api.ListKeysRequest{GroupId: clone.id})
+					require.NoError(t, err)
+					require.True(t, expected.EqualVT(page.Status.Retention) && expectedSuspended.EqualVT(page.SuspendedRetention), "%v", page)
+				}
+				requireRetentions(test.expected, test.retention)
+				clone.setRetention(test.retention)
+				requireRetentions(test.retention, nil)
+			})
+		})
+	}
+}
+
 func TestSuspendedRetentionCanBeSetAgainOnAFullDisk(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {

@@ -47,7 +47,9 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 		if token := view.Descriptor.IssuerToken; token != 0 || n.GetClusterVersion() >= pb.ClusterVersion4 {
 			page.IssuerToken, page.LastRecordTerm = &token, n.findLastRecordTerm(ctx, view)
 		}
-		page.Status, err = n.makeBackupStatus(view)
+		if page.Status, err = n.makeBackupStatus(view); err == nil && view.HasRetentionSuspension {
+			replaceSuspendedRetention(page)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -82,6 +84,19 @@ func (n *Node) makeBackupStatus(view *replica.View) (*api.GroupStatus, error) {
 		status.Learners = slices.DeleteFunc(status.Learners, func(learner string) bool { return learner == address })
 	}
 	return status, nil
+}
+
+// replaceSuspendedRetention gives page.Status the policy in effect, because the restore of every release applies that status's.
+// It also replaces a default that truncates nothing, since the default at the restore may differ (I13).
+func replaceSuspendedRetention(page *api.ListKeysResponse) {
+	suspended := page.Status.Retention
+	if !suspended.IsTruncating() && !suspended.UseClusterDefault {
+		return
+	}
+	page.SuspendedRetention, page.Status.Retention = suspended, &api.Retention{}
+	if !suspended.DropOldest {
+		page.Status.Retention.MaxBytes = suspended.MaxBytes
+	}
 }
 
 // decodeRestoredKeys validates a step, and returns its keys.

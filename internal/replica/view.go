@@ -39,8 +39,10 @@ type View struct {
 	Retention            *api.Retention
 	UsesDefaultRetention bool
 	IsRetentionSuspended bool
-	SettingVersion       uint64
-	KeyCount             uint64
+	// HasRetentionSuspension is IsRetentionSuspended, but also set if Retention would truncate nothing.
+	HasRetentionSuspension bool
+	SettingVersion         uint64
+	KeyCount               uint64
 	// These are as in api.ListKeysResponse.
 	OriginalGroupID uint64
 	KeptLogs        []*api.KeptLog
@@ -61,8 +63,8 @@ func (r *replica) makeView() *View {
 		Epoch: state.Epoch, Sealed: r.isSealed(), Cursors: state.Cursors, Snapshot: state.Snapshot, Restore: state.Restore,
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil, OriginalGroupID: state.OriginalGroupId,
 		KeptLogs: state.ListKeptLogs(), StateNextOffset: state.NextOffset, IsRetentionSuspended: r.isRetentionSuspended(), LeaderHistory: state.LeaderHistory,
-		SettingVersion: ComputeVersionBase(r.log.GroupID()) + getSettingVersion(state),
-		KeyCount:       state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.members.computeTimeBounds(r.set.Host), Recent: r.set.recent.findEntries(r),
+		SettingVersion: ComputeVersionBase(r.log.GroupID()) + getSettingVersion(state), HasRetentionSuspension: state.RetentionSuspensionIndex != 0,
+		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.members.computeTimeBounds(r.set.Host), Recent: r.set.recent.findEntries(r),
 	}
 }
 

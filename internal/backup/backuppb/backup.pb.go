@@ -338,9 +338,11 @@ type LogIdentity struct {
 	// The token of the last offset in sidelog.v1.LeaderHistory, or 0.
 	LeaderToken uint32 `protobuf:"fixed32,3,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
 	// If issuer_token is 0: that of the latest sidelog.v1.GroupIDRange of the catalog that held the group, or 0.
-	CatalogToken  uint64 `protobuf:"fixed64,4,opt,name=catalog_token,json=catalogToken,proto3" json:"catalog_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CatalogToken uint64 `protobuf:"fixed64,4,opt,name=catalog_token,json=catalogToken,proto3" json:"catalog_token,omitempty"`
+	// As in sidelog.v1.ListKeysResponse. No restore applies it.
+	SuspendedRetention *api.Retention `protobuf:"bytes,5,opt,name=suspended_retention,json=suspendedRetention,proto3" json:"suspended_retention,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LogIdentity) Reset() {
@@ -399,6 +401,13 @@ func (x *LogIdentity) GetCatalogToken() uint64 {
 		return x.CatalogToken
 	}
 	return 0
+}
+
+func (x *LogIdentity) GetSuspendedRetention() *api.Retention {
+	if x != nil {
+		return x.SuspendedRetention
+	}
+	return nil
 }
 
 // Segment is a file with the records [first_offset, next_offset).
@@ -504,12 +513,13 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
 	"lacks_keys\x18\x05 \x01(\bR\tlacksKeys\x12*\n" +
 	"\x11original_group_id\x18\x06 \x01(\x04R\x0foriginalGroupId\x12'\n" +
-	"\x0fmeta_generation\x18\a \x01(\x04R\x0emetaGeneration\"\xa2\x01\n" +
+	"\x0fmeta_generation\x18\a \x01(\x04R\x0emetaGeneration\"\xea\x01\n" +
 	"\vLogIdentity\x12!\n" +
 	"\fissuer_token\x18\x01 \x01(\x06R\vissuerToken\x12(\n" +
 	"\x10last_record_term\x18\x02 \x01(\x04R\x0elastRecordTerm\x12!\n" +
 	"\fleader_token\x18\x03 \x01(\aR\vleaderToken\x12#\n" +
-	"\rcatalog_token\x18\x04 \x01(\x06R\fcatalogToken\"\x84\x01\n" +
+	"\rcatalog_token\x18\x04 \x01(\x06R\fcatalogToken\x12F\n" +
+	"\x13suspended_retention\x18\x05 \x01(\v2\x15.sidelog.v1.RetentionR\x12suspendedRetention\"\x84\x01\n" +
 	"\aSegment\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12!\n" +
 	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\x12\x1f\n" +
@@ -550,11 +560,12 @@ var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
 	7, // 4: sidelog.internal.backup.ClusterSettings.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
 	8, // 5: sidelog.internal.backup.GroupCopy.status:type_name -> sidelog.v1.GroupStatus
 	5, // 6: sidelog.internal.backup.GroupCopy.segments:type_name -> sidelog.internal.backup.Segment
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 7: sidelog.internal.backup.LogIdentity.suspended_retention:type_name -> sidelog.v1.Retention
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_backup_proto_init() }

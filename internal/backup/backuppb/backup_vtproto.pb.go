@@ -163,6 +163,13 @@ func (m *LogIdentity) CloneVT() *LogIdentity {
 	r.LastRecordTerm = m.LastRecordTerm
 	r.LeaderToken = m.LeaderToken
 	r.CatalogToken = m.CatalogToken
+	if rhs := m.SuspendedRetention; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.Retention }); ok {
+			r.SuspendedRetention = vtpb.CloneVT()
+		} else {
+			r.SuspendedRetention = proto.Clone(rhs).(*api.Retention)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -408,6 +415,13 @@ func (this *LogIdentity) EqualVT(that *LogIdentity) bool {
 		return false
 	}
 	if this.CatalogToken != that.CatalogToken {
+		return false
+	}
+	if equal, ok := interface{}(this.SuspendedRetention).(interface{ EqualVT(*api.Retention) bool }); ok {
+		if !equal.EqualVT(that.SuspendedRetention) {
+			return false
+		}
+	} else if !proto.Equal(this.SuspendedRetention, that.SuspendedRetention) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -793,6 +807,28 @@ func (m *LogIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SuspendedRetention != nil {
+		if vtmsg, ok := interface{}(m.SuspendedRetention).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.SuspendedRetention)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.CatalogToken != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CatalogToken))
@@ -1023,6 +1059,16 @@ func (m *LogIdentity) SizeVT() (n int) {
 	}
 	if m.CatalogToken != 0 {
 		n += 9
+	}
+	if m.SuspendedRetention != nil {
+		if size, ok := interface{}(m.SuspendedRetention).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.SuspendedRetention)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1841,6 +1887,50 @@ func (m *LogIdentity) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CatalogToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SuspendedRetention == nil {
+				m.SuspendedRetention = &api.Retention{}
+			}
+			if unmarshal, ok := interface{}(m.SuspendedRetention).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SuspendedRetention); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2802,6 +2892,50 @@ func (m *LogIdentity) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CatalogToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspendedRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SuspendedRetention == nil {
+				m.SuspendedRetention = &api.Retention{}
+			}
+			if unmarshal, ok := interface{}(m.SuspendedRetention).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.SuspendedRetention); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
