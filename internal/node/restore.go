@@ -119,11 +119,25 @@ func (n *Node) decodeRestoredKeys(step *api.Restore) ([]*pb.KeyRecord, error) {
 		if err := pb.CheckKnownFields(record); err != nil {
 			return nil, api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED, "key %d of the restore step: %v", index, err)
 		}
-		// A replica that runs an earlier release could not apply these optional fields.
-		if file := record.ImportFile; file != nil && n.GetClusterVersion() < pb.ClusterVersion4 {
-			record.ImportFile = pb.TrimImportFile(file, pb.ClusterVersion3)
+		// A replica of an earlier release would halt at a later field. Without that field, an import could save a file twice.
+		if err := n.RequireClusterVersion(findMinClusterVersion(record), "a key of this backup"); err != nil {
+			return nil, err
 		}
 		records = append(records, record)
 	}
 	return records, nil
+}
+
+// findMinClusterVersion returns the first cluster version at which a restore can store record whole.
+func findMinClusterVersion(record *pb.KeyRecord) uint32 {
+	if record.ImportLocation != nil || record.AttemptHash != 0 {
+		return pb.ClusterVersion4
+	}
+	version := uint32(pb.ClusterVersion2)
+	if file := record.ImportFile; file != nil {
+		for stored := pb.TrimImportFile(file, pb.MaxClusterVersion); !pb.TrimImportFile(file, version).EqualVT(stored); {
+			version++
+		}
+	}
+	return version
 }
