@@ -227,11 +227,18 @@ func (r *groupRestorer) getTargetStatus(ctx context.Context, openGroup func() (*
 	return status, err
 }
 
-// checkFinishedRestore accepts whatever the group's retention has dropped since, but
-// not a truncation without one: the caller would believe that those records are back.
+// checkFinishedRestore accepts the absence of records that the group's retention drops, but
+// no other truncation: the caller would believe that those records are back.
 func (r *groupRestorer) checkFinishedRestore(status *api.GroupStatus) error {
-	isTruncated := status.FirstOffset > r.saved.FirstOffset
-	if status.NextOffset < r.saved.NextOffset || (isTruncated && !status.Retention.IsTruncating()) {
+	isTruncated, lacksRecords := status.FirstOffset > r.saved.FirstOffset, status.NextOffset < r.saved.NextOffset
+	if isTruncated && !lacksRecords {
+		isByRetention, err := r.isTruncatedByRetention(status)
+		if err != nil {
+			return err
+		}
+		lacksRecords = !isByRetention
+	}
+	if lacksRecords {
 		return fmt.Errorf("group %s already exists and is left as it is: it was restored earlier, and now holds only offsets [%d, %d)", status.Group, status.FirstOffset, status.NextOffset)
 	}
 	if isTruncated {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,4 +26,32 @@ func TestRerunWithAnotherRetentionFailsForAFinishedGroup(t *testing.T) {
 	require.NoError(t, err)
 	f.restoreGroups(keepAll)
 	f.restoreGroups(RestoreOptions{NewName: "copy"})
+}
+
+func TestRerunAcceptsOnlyTheTruncationOfTheRetention(t *testing.T) {
+	cases := map[string]func(fixture){}
+	// Each policy drops the first of the 4-byte records, once the restored group has a cursor and a fourth record.
+	for name, retention := range map[string]*api.Retention{
+		"age": {MaxAgeMs: uint64(24 * time.Hour.Milliseconds())}, "size": {MaxBytes: 13, DropOldest: true}, "consumed": {TruncateConsumed: true},
+	} {
+		cases[name] = func(f fixture) {
+			f.createAgedGroup(name, 48*time.Hour, 0, 0)
+			f.saveGroups(name)
+			options := RestoreOptions{NewName: name + "-copy", Retention: retention, AllowDrop: true}
+			f.restoreGroups(options)
+			group := f.openGroup(options.NewName)
+			f.appendRecords(group, 1, 4)
+			_, err := group.SetCursor(f.Context(), "reader", 1)
+			require.NoError(f, err)
+			f.waitForFirstOffset(options.NewName, 1)
+			require.Contains(f, f.restoreGroups(options).Warnings[0], "its retention has dropped the records below offset 1")
+
+			for _, beforeOffset := range []uint64{2, 4} {
+				f.truncateGroup(group, beforeOffset)
+				_, err = f.tryRestore(options)
+				require.ErrorContains(f, err, "now holds only offsets")
+			}
+		}
+	}
+	runCases(t, cases)
 }

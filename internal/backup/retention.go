@@ -44,7 +44,7 @@ func (r *groupRestorer) checkRetention() error {
 	if retention.UseClusterDefault {
 		retention, source = r.cluster.DefaultRetention, "the cluster's default retention"
 	}
-	keptOffset, err := r.findFirstKeptOffset(retention)
+	keptOffset, err := r.findFirstKeptOffset(retention, r.saved, r.saved.LogSizeBytes)
 	if err != nil || keptOffset <= r.saved.FirstOffset {
 		return err
 	}
@@ -54,8 +54,35 @@ func (r *groupRestorer) checkRetention() error {
 
 var errStopVisit = errors.New("stop the visit")
 
-// findFirstKeptOffset predicts the truncation of api.Retention, by this machine's clock.
-func (r *groupRestorer) findFirstKeptOffset(retention *api.Retention) (uint64, error) {
+func getRecordLogBytes(record *api.Record) uint64 {
+	return record.SizeBytes + uint64(len(record.Metadata))
+}
+
+// isTruncatedByRetention reports whether the group's retention would drop every saved record that status lacks.
+func (r *groupRestorer) isTruncatedByRetention(status *api.GroupStatus) (bool, error) {
+	if !status.Retention.IsTruncating() {
+		return false, nil
+	}
+	sizeBytes := status.LogSizeBytes
+	if status.Retention.DropOldest {
+		err := r.reader.visitRecords(0, func(record *api.Record) error {
+			if record.Offset >= status.FirstOffset {
+				return errStopVisit
+			}
+			sizeBytes += getRecordLogBytes(record)
+			return nil
+		})
+		if err != nil && !errors.Is(err, errStopVisit) {
+			return false, err
+		}
+	}
+	keptOffset, err := r.findFirstKeptOffset(status.Retention, status, sizeBytes)
+	return keptOffset >= min(status.FirstOffset, r.saved.NextOffset), err
+}
+
+// findFirstKeptOffset predicts, by this machine's clock, the truncation of a log of sizeBytes
+// that starts with the saved records, and has the cursors and the snapshot of status.
+func (r *groupRestorer) findFirstKeptOffset(retention *api.Retention, status *api.GroupStatus, sizeBytes uint64) (uint64, error) {
 	maxBytes, minTimeUnixMs := uint64(math.MaxUint64), int64(math.MinInt64)
 	if retention.GetDropOldest() && retention.MaxBytes > 0 {
 		maxBytes = retention.MaxBytes
@@ -63,11 +90,11 @@ func (r *groupRestorer) findFirstKeptOffset(retention *api.Retention) (uint64, e
 	if retention.GetMaxAgeMs() > 0 && !r.usesMarker { // With a marker, every record is new.
 		minTimeUnixMs = time.Now().UnixMilli() - int64(min(retention.MaxAgeMs, math.MaxInt64))
 	}
-	oversizedOffset, expiredOffset, sizeBytes := r.saved.FirstOffset, r.saved.FirstOffset, r.saved.LogSizeBytes
+	oversizedOffset, expiredOffset := r.saved.FirstOffset, r.saved.FirstOffset
 	if sizeBytes > maxBytes || minTimeUnixMs > math.MinInt64 {
 		err := r.reader.visitRecords(0, func(record *api.Record) error {
 			if sizeBytes > maxBytes {
-				sizeBytes, oversizedOffset = sizeBytes-min(sizeBytes, record.SizeBytes+uint64(len(record.Metadata))), record.Offset+1
+				sizeBytes, oversizedOffset = sizeBytes-min(sizeBytes, getRecordLogBytes(record)), record.Offset+1
 			}
 			if record.Offset == expiredOffset && record.TimeUnixMs < minTimeUnixMs {
 				expiredOffset++
@@ -81,5 +108,5 @@ func (r *groupRestorer) findFirstKeptOffset(retention *api.Retention) (uint64, e
 			return 0, err
 		}
 	}
-	return retention.ComputeTruncation(oversizedOffset, expiredOffset, r.saved.Cursors, r.saved.Snapshot).BeforeOffset, nil
+	return retention.ComputeTruncation(oversizedOffset, expiredOffset, status.Cursors, status.Snapshot).BeforeOffset, nil
 }
