@@ -1937,8 +1937,11 @@ type ImportCheck struct {
 	// The record has the file's bytes, and another last location. An importer that reports
 	// the file as saved first stores its location, with ImportQuery.add_id_at_offset.
 	LacksLocation bool `protobuf:"varint,11,opt,name=lacks_location,json=lacksLocation,proto3" json:"lacks_location,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In STATE_OTHER_SOURCE: the offset of the record's latest correction, if that has other bytes.
+	// An append with this corrects_offset saves the file again.
+	SupersededByOffset *uint64 `protobuf:"varint,12,opt,name=superseded_by_offset,json=supersededByOffset,proto3,oneof" json:"superseded_by_offset,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ImportCheck) Reset() {
@@ -2039,6 +2042,13 @@ func (x *ImportCheck) GetLacksLocation() bool {
 		return x.LacksLocation
 	}
 	return false
+}
+
+func (x *ImportCheck) GetSupersededByOffset() uint64 {
+	if x != nil && x.SupersededByOffset != nil {
+		return *x.SupersededByOffset
+	}
+	return 0
 }
 
 type LookupStreamRequest struct {
@@ -4558,7 +4568,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\x17.sidelog.v1.ImportCheckR\x05files\x12(\n" +
 	"\x10max_record_bytes\x18\x02 \x01(\x04R\x0emaxRecordBytes\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\xe6\x04\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\xb6\x05\n" +
 	"\vImportCheck\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.sidelog.v1.ImportCheck.StateR\x05state\x122\n" +
 	"\x06result\x18\x02 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x121\n" +
@@ -4570,7 +4580,8 @@ const file_api_log_proto_rawDesc = "" +
 	"\blacks_id\x18\b \x01(\bR\alacksId\x12?\n" +
 	"\rlast_location\x18\n" +
 	" \x01(\v2\x1a.sidelog.v1.ImportLocationR\flastLocation\x12%\n" +
-	"\x0elacks_location\x18\v \x01(\bR\rlacksLocation\"\x87\x01\n" +
+	"\x0elacks_location\x18\v \x01(\bR\rlacksLocation\x125\n" +
+	"\x14superseded_by_offset\x18\f \x01(\x04H\x01R\x12supersededByOffset\x88\x01\x01\"\x87\x01\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_MISSING\x10\x00\x12\x0f\n" +
 	"\vSTATE_SAVED\x10\x01\x12\x19\n" +
@@ -4578,7 +4589,8 @@ const file_api_log_proto_rawDesc = "" +
 	"\x0eSTATE_CONFLICT\x10\x03\x12\x13\n" +
 	"\x0fSTATE_AMBIGUOUS\x10\x04\x12\x16\n" +
 	"\x12STATE_OTHER_SOURCE\x10\x05B\x10\n" +
-	"\x0e_latest_offset\"\x95\x01\n" +
+	"\x0e_latest_offsetB\x17\n" +
+	"\x15_superseded_by_offset\"\x95\x01\n" +
 	"\x13LookupStreamRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12'\n" +

@@ -719,6 +719,10 @@ func (m *ImportCheck) CloneVT() *ImportCheck {
 		copy(tmpBytes, rhs)
 		r.Digest = tmpBytes
 	}
+	if rhs := m.SupersededByOffset; rhs != nil {
+		tmpVal := *rhs
+		r.SupersededByOffset = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2482,6 +2486,9 @@ func (this *ImportCheck) EqualVT(that *ImportCheck) bool {
 		return false
 	}
 	if this.LacksLocation != that.LacksLocation {
+		return false
+	}
+	if p, q := this.SupersededByOffset, that.SupersededByOffset; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5321,6 +5328,11 @@ func (m *ImportCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupersededByOffset != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SupersededByOffset))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.LacksLocation {
 		i--
@@ -8246,6 +8258,9 @@ func (m *ImportCheck) SizeVT() (n int) {
 	}
 	if m.LacksLocation {
 		n += 2
+	}
+	if m.SupersededByOffset != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SupersededByOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13217,6 +13232,26 @@ func (m *ImportCheck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksLocation = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededByOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupersededByOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22516,6 +22551,26 @@ func (m *ImportCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksLocation = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededByOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupersededByOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

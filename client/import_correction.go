@@ -2,11 +2,16 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"time"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sourceid"
 )
 
 // A conflict by name refers to the latest record of that name, which may be another file's. A correction must not supersede that file.
@@ -17,17 +22,87 @@ func (f *plannedFile) hasConflictByName() bool {
 	return f.ID == "" && saved != nil && !bytes.Equal(saved.Source, f.identity.Source) && !f.wasMovedFrom(f.check)
 }
 
-// findOriginalOffset returns the offset of the first record of a file in conflict, or nil if that is unknown.
-func (f *plannedFile) findOriginalOffset() *uint64 {
-	earlier := f.check
+// checkMovedCorrections puts a moved file in conflict if it is a correction and other bytes have superseded its record.
+// Any other such file is a duplicate, because those bytes may be a new file at its former path.
+func checkMovedCorrections(files []*plannedFile) {
+	for _, file := range files {
+		if file.IsCorrection && file.isSaved() && file.check.SupersededByOffset != nil {
+			file.check.State, file.result.MovedFrom = api.ImportCheck_STATE_CONFLICT, ""
+		}
+	}
+}
+
+// acceptCorrections turns the conflict of each correction into a missing file, which supersedes the file's earlier records.
+// Two files with one original offset would supersede each other in every run, so a correction does not take that of another file.
+func acceptCorrections(files []*plannedFile) {
+	corrections := selectFiles(files, (*plannedFile).isPendingCorrection)
+	if len(corrections) == 0 {
+		return
+	}
+	owners := make(map[uint64]*plannedFile)
+	for _, file := range selectFiles(files, func(f *plannedFile) bool { return f.isSaved() || f.isPendingCorrection() && f.hasKnownID() }) {
+		origin := getOriginOffset(file.check)
+		if owner := owners[origin]; owner == nil || owner.check.Result.GetOffset() < file.check.Result.GetOffset() {
+			owners[origin] = file
+		}
+	}
+	for _, file := range corrections {
+		if file.identity.CorrectsOffset = file.check.LatestOffset; file.check.Result == nil {
+			continue
+		}
+		file.identity.CorrectsOffset = cmp.Or(file.check.SupersededByOffset, &file.check.Result.Offset)
+		earlier := file.findEarlierVersion()
+		if earlier == nil {
+			continue
+		}
+		origin := getOriginOffset(earlier)
+		owner := owners[origin]
+		isTaken := owner != nil && file.isDistinctFrom(owner) && (!owner.isSaved() || owner.check.Result.GetOffset() >= earlier.Result.GetOffset())
+		if file.hasKnownID() || !isTaken && !file.hasOtherFileAtLastPath(earlier) {
+			file.identity.OriginalOffset, owners[origin] = &origin, file
+		}
+	}
+	for _, file := range corrections {
+		file.check = &api.ImportCheck{}
+	}
+}
+
+func getOriginOffset(check *api.ImportCheck) uint64 {
+	return check.SavedAs.GetOriginOffset(check.Result.GetOffset())
+}
+
+// hasKnownID reports whether the job has a record under the file's ID.
+func (f *plannedFile) hasKnownID() bool { return f.ID != "" && f.check.LatestOffset != nil }
+
+// findEarlierVersion returns the check of an earlier record of a file in conflict, or nil if that is unknown.
+func (f *plannedFile) findEarlierVersion() *api.ImportCheck {
 	if f.hasConflictByName() {
-		if edited := earlier.SameFingerprint; edited != nil && !bytes.Equal(edited.Digest, f.result.Digest) && f.wasMovedFrom(edited) {
-			earlier = edited
-		} else if earlier.SavedAs.SharesName {
+		if edited := f.check.SameFingerprint; edited != nil && !bytes.Equal(edited.Digest, f.result.Digest) && f.wasMovedFrom(edited) {
+			return edited
+		} else if f.check.SavedAs.SharesName {
 			return nil
 		}
 	}
-	return new(earlier.SavedAs.GetOriginOffset(earlier.Result.GetOffset()))
+	return f.check
+}
+
+// hasOtherFileAtLastPath reports whether the record of check belongs to another file than f, which is still at its last path, as after a log rotation.
+func (f *plannedFile) hasOtherFileAtLastPath(check *api.ImportCheck) bool {
+	saved := check.SavedAs
+	if bytes.Equal(saved.GetName(), f.identity.Name) && !bytes.Equal(saved.GetSource(), f.identity.Source) {
+		return false // A version from another directory supersedes the file of its name, which may still exist.
+	}
+	last := cmp.Or(check.LastLocation, &api.ImportLocation{Source: saved.GetSource(), EntryFingerprint: saved.GetEntryFingerprint()})
+	path, inode := string(last.Source), f.identity.EntryFingerprint
+	if !filepath.IsAbs(path) || f.hasPathOf(last) || inode == last.EntryFingerprint || inode == saved.GetEntryFingerprint() || f.isSameFile(path) {
+		return false
+	}
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() {
+		return false
+	}
+	id, _ := sourceid.IdentifyFile(path) // A missing file has no fingerprint.
+	return id.EntryFingerprint == last.EntryFingerprint || uint64(info.Size()) == saved.GetSizeBytes()
 }
 
 // markSharedNames sets SharesName in the record that a correction conflicts with, if the job has several files of that name.

@@ -239,13 +239,12 @@ func checkDistinctRecords(files []*plannedFile) {
 // refuseRecordsOfOtherIDs follows setResult. It keeps SkipAmbiguous from accepting, for a file with an ID, a record whose file
 // gets another ID in this run. Two IDs are two files, so the next run would find the file missing.
 func refuseRecordsOfOtherIDs(files []*plannedFile) {
-	getOriginOffset := func(f *plannedFile) uint64 { return f.check.SavedAs.GetOriginOffset(f.check.Result.GetOffset()) }
 	addedIDs := make(map[uint64]string)
 	for _, file := range selectFiles(files, func(f *plannedFile) bool { return f.lacksID }) {
-		addedIDs[getOriginOffset(file)] = file.ID
+		addedIDs[getOriginOffset(file.check)] = file.ID
 	}
 	for _, file := range selectFiles(files, func(f *plannedFile) bool { return f.ID != "" && f.result.IsAmbiguous }) {
-		if id := addedIDs[getOriginOffset(file)]; id != "" {
+		if id := addedIDs[getOriginOffset(file.check)]; id != "" {
 			file.result.Duplicate = false
 			file.result.Err = api.Refusedf(api.Code_CODE_KEY_CONFLICT, "file %.140q equals the record at offset %d, whose file gets the ID %.140q; import that file first",
 				file.ID, file.result.Offset, id)
@@ -277,16 +276,6 @@ func checkSharedName(files []*plannedFile, jobID string) {
 			check.State = api.ImportCheck_STATE_AMBIGUOUS
 			check.Reason = fmt.Sprintf("file %.140q is ambiguous: its bytes were saved at offset %d, but %s", file.identity.Name, check.Result.GetOffset(), cause)
 		}
-	}
-}
-
-// acceptCorrection turns the conflict of a correction into a missing file, which supersedes the record in conflict.
-func acceptCorrection(file *plannedFile) {
-	if check := file.check; file.isPendingCorrection() {
-		if file.identity.CorrectsOffset = check.LatestOffset; check.Result != nil {
-			file.identity.CorrectsOffset, file.identity.OriginalOffset = &check.Result.Offset, file.findOriginalOffset()
-		}
-		file.check = &api.ImportCheck{}
 	}
 }
 

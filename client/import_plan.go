@@ -212,6 +212,7 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 	findRenamedFiles(files)
 	acceptMovedFiles(files, g.options.JobID)
 	checkDistinctRecords(files)
+	checkMovedCorrections(files)
 	for _, sameName := range groupByName(files) {
 		checkSharedName(sameName, g.options.JobID)
 		checkLinkedFile(sameName, g.options.JobID)
@@ -220,8 +221,8 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 	if err := g.markSharedNames(ctx, files); err != nil {
 		return err
 	}
+	acceptCorrections(files)
 	for _, file := range files {
-		acceptCorrection(file)
 		g.setResult(file)
 	}
 	refuseRecordsOfOtherIDs(files)

@@ -1,8 +1,10 @@
-# A correction at another file's former path is saved again with its own ID (open)
+# A correction at another file's former path was saved again with its own ID
 
-- **Found by:** `TestImportModel`, seed 158, which still fails.
+- **Found by:** `TestImportModel`, seed 158.
 - **Symptom:** A file got an ID and was moved. Another file took its path, and was saved with `--correct`. Adding an ID to that one saved it again.
-- **Cause:** The correction is a version of the path's record, so it has that record's ID, and a changed ID is a new file.
-- **Fix:** None. The test's history leaves the same evidence as a replaced and corrected file whose ID is then changed, which the manual saves again,
-  apart from the moved file in the last list. In seed 158 the correction's own list has the moved file, so the importer could omit `original_offset`. That was not tried.
-- **Test:** `sidelog.TestImportLocation/CorrectedSourceOfID`, which is expected to fail.
+- **Cause:** The correction was a version of the path's record, so it had that record's ID, and a changed ID is a new file.
+- **Fix:** If the moved file is in the correction's list or at its last path, the correction [is no version of it](bug-import-corrections-supersede-each-other.md),
+  and takes its own ID. Otherwise the evidence equals that of a corrected file whose ID is then changed, so the file is ambiguous,
+  and `unknown` in `import-status`. It cannot be a duplicate, because a group stores one added ID for each original offset.
+- **Cost:** To change the ID of such a correction, list it with the former ID once.
+- **Tests:** `sidelog.TestImportLocation/CorrectedSourceOfID` and `TestImportCorrectionOrigin/RotatedWithID`.

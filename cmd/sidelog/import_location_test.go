@@ -1,14 +1,12 @@
 package main
 
 import (
-	"fmt"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestImportLocation(t *testing.T) {
@@ -351,10 +349,10 @@ func testImportCorrectionAtSourceOfID(f importFixture) {
 	f.rename("p", "q")
 	f.writeFiles("p=B")
 	f.requireImport("p --job-id=j --correct="+f.root+"/p", "AB")
-	f.run(append([]string{"import"}, f.writeManifest("manifest.csv", "q x", "p y")...)...)
-	var violation error
-	if recordCount := f.getGroupStatus(f.group).NextOffset; recordCount != 2 {
-		violation = fmt.Errorf("the group has %d records after an ID was added, expected 2", recordCount)
-	}
-	knownbug.ExpectFailure(f.t, "A correction at the former path of a file with an `id` is saved again when it gets its own `id`", violation)
+	f.requireManifestRefusal(`"y" is ambiguous.*offset 1`, "AB", "q x", "p y")
+	f.run(append([]string{"import", "--skip-ambiguous"}, f.writeManifest("manifest.csv", "q x", "p y")...)...)
+	f.requireStates("unknown", "status.csv", "p y")
+	// Once the correction was listed with x, y is a changed ID.
+	f.requireManifestImport("AB", "p x")
+	f.requireManifestImport("ABB", "p y")
 }

@@ -298,6 +298,10 @@ func (m *fileMatcher) checkMissing(file *importFile) error {
 	if m.directories[file.getAbsolutePath()] || m.directories[file.getRelativePath()] && file.relativePath != "" {
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the path is a directory that this machine cannot list")
 	}
+	// A correction without an ID may be this file, although it supersedes a file with another ID.
+	if record := m.byPath[file.resolveSource()]; record.GetImportFile().IsCorrection() && !record.ImportFile.NameIsId {
+		return newUnknownFileError(record.ImportFile)
+	}
 	// The file was moved, and another one has its former path.
 	if id, err := sourceid.IdentifyFile(file.path); err == nil && !id.HasHardLinks {
 		if saved := m.filterByID(file, m.byFingerprint[id.Fingerprint]).GetImportFile(); saved != nil && saved.EntryFingerprint == id.EntryFingerprint {

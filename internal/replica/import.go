@@ -80,7 +80,7 @@ func (q ImportQuery) check(findAny keyFinder) (*pb.KeyRecord, *api.ImportCheck) 
 	if q.File.NameIsId && q.isDecidedByID(find, byName, bySource) {
 		bySource = nil
 	}
-	check := &api.ImportCheck{}
+	check, unconfirmed := &api.ImportCheck{}, q.findCorrectionWithInheritedID(findAny, byName)
 	if len(q.Digest) == 0 {
 		q.Digest = findDigest(q.File.Sha256, bySource, byName)
 		check.Digest = q.Digest
@@ -91,12 +91,22 @@ func (q ImportQuery) check(findAny keyFinder) (*pb.KeyRecord, *api.ImportCheck) 
 	if len(q.Digest) == 0 {
 		// If the latest file of a name has another ID, an earlier one may have none.
 		isKnown := func(name []byte) bool { return findAny(deriveKey(keyKindImportName, q.JobID, name)) != nil }
-		if byName != nil || q.File.NameIsId && isKnown(q.File.Name) || bySource != nil || slices.ContainsFunc(q.File.Aliases, isKnown) {
+		if byName != nil || q.File.NameIsId && isKnown(q.File.Name) || bySource != nil || unconfirmed != nil || slices.ContainsFunc(q.File.Aliases, isKnown) {
 			check.State = api.ImportCheck_STATE_DIGEST_REQUIRED
 		}
 		return nil, check
 	}
 	key, state, reason := q.decide(findAny, byName, bySource)
+	if state == api.ImportCheck_STATE_OTHER_SOURCE && q.File.IsCorrection() {
+		if latest := q.findOtherVersion(find, key); latest != nil {
+			key, state, reason = q.decideChange(latest)
+		}
+	}
+	if state == api.ImportCheck_STATE_MISSING && unconfirmed != nil && bytes.Equal(unconfirmed.Digest, q.Digest) {
+		key, state = unconfirmed, api.ImportCheck_STATE_AMBIGUOUS
+		reason = fmt.Sprintf("is ambiguous: its bytes were saved from this source at offset %d, as a correction of the ID %.140q; "+
+			"if it is another file, first import that correction with that ID", key.Result.GetOffset(), q.findAddedID(findAny, key).GetImportFile().GetName())
+	}
 	if state == api.ImportCheck_STATE_SAVED || state == api.ImportCheck_STATE_OTHER_SOURCE {
 		if !bytes.Equal(key.Digest, q.Digest) || hasOtherMetadata(key, q.MetadataHash) {
 			state, reason = api.ImportCheck_STATE_CONFLICT, fmt.Sprintf("was saved at offset %d with different metadata", key.Result.GetOffset())

@@ -56,6 +56,19 @@ func (q ImportQuery) hasOtherAddedID(find keyFinder, saved *pb.KeyRecord) bool {
 	return added != nil && !bytes.Equal(added.ImportFile.GetName(), q.File.Name)
 }
 
+// findCorrectionWithInheritedID returns the latest record of the source of a file with a new ID, if that record is a correction
+// that has another ID only through an earlier version. It may be this file's, saved at the former path of the file with that ID.
+func (q ImportQuery) findCorrectionWithInheritedID(findAny keyFinder, byName *pb.KeyRecord) *pb.KeyRecord {
+	if !q.File.NameIsId || byName != nil || len(q.File.Source) == 0 {
+		return nil
+	}
+	saved := findAny(deriveKey(keyKindImportSource, q.JobID, q.File.Source))
+	if q.hasOtherAddedID(findAny, saved) && q.lacksID(findAny, saved) {
+		return saved
+	}
+	return nil
+}
+
 // findCopyWithoutID returns a record of name and q.Digest that has no other ID than q.File, or nil.
 // It prefers the record of the file's inode to the first one from the index q.File.Copy on.
 func (q ImportQuery) findCopyWithoutID(findAny keyFinder, name []byte) *pb.KeyRecord {

@@ -64,24 +64,35 @@ func (q ImportQuery) findByFormerLocation(find keyFinder) *pb.KeyRecord {
 	return saved
 }
 
-// describeLocation sets check.LastLocation and check.LacksLocation. saved is the record of check, or nil.
+// describeLocation sets check.LastLocation, LacksLocation and SupersededByOffset. saved is the record of check, or nil.
 func (q ImportQuery) describeLocation(find keyFinder, saved *pb.KeyRecord, check *api.ImportCheck) {
 	if saved != nil && q.File.EntryFingerprint != 0 {
 		check.LastLocation, check.LacksLocation = q.findLastLocation(find, saved), q.lacksLocation(find, saved)
+		if latest := q.findOtherVersion(find, saved); latest != nil && check.State == api.ImportCheck_STATE_OTHER_SOURCE {
+			check.SupersededByOffset = new(latest.Result.GetOffset())
+		}
 		if q.findSupersedingCorrection(find, saved) != nil {
 			check.LastLocation = &api.ImportLocation{} // It matches no file, so the importer accepts none as moved.
 		}
 	}
 }
 
-// findSupersedingCorrection returns the latest correction of saved, if saved has the file's bytes and the correction has others. saved may be nil.
-// It returns nil if the file's inode was last reported with these bytes, because the correction may then be a new file at the former path.
-func (q ImportQuery) findSupersedingCorrection(find keyFinder, saved *pb.KeyRecord) *pb.KeyRecord {
+// findOtherVersion returns the latest correction of saved, if saved has the file's bytes and the correction has others. saved may be nil.
+func (q ImportQuery) findOtherVersion(find keyFinder, saved *pb.KeyRecord) *pb.KeyRecord {
 	if q.JobID == "" || saved == nil || !bytes.Equal(saved.Digest, q.Digest) {
 		return nil
 	}
-	latest := q.findLatestVersion(find, saved)
-	if bytes.Equal(latest.Digest, q.Digest) || bytes.Equal(q.findByFingerprint(find).GetDigest(), q.Digest) {
+	if latest := q.findLatestVersion(find, saved); !bytes.Equal(latest.Digest, q.Digest) {
+		return latest
+	}
+	return nil
+}
+
+// findSupersedingCorrection is findOtherVersion, but returns nil if the file's inode was last reported
+// with these bytes, because the correction may then be a new file at the former path.
+func (q ImportQuery) findSupersedingCorrection(find keyFinder, saved *pb.KeyRecord) *pb.KeyRecord {
+	latest := q.findOtherVersion(find, saved)
+	if latest == nil || bytes.Equal(q.findByFingerprint(find).GetDigest(), q.Digest) {
 		return nil
 	}
 	return latest

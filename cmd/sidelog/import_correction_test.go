@@ -1,0 +1,103 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+)
+
+// TestImportCorrectionOrigin checks which records a correction supersedes.
+func TestImportCorrectionOrigin(t *testing.T) {
+	t.Parallel()
+	sh, _ := startCluster(t, devcluster.Config{})
+	runImportTests(t, sh, map[string]func(importFixture){
+		"Rotated":           testImportCorrectionAfterRotation,
+		"RotatedAndAbsent":  testImportCorrectionWithoutRotatedFile,
+		"RotatedWithID":     testImportCorrectionBesideRotatedID,
+		"BothVersions":      testImportCorrectionBesideOtherVersion,
+		"TwoCorrections":    testImportTwoCorrectionsOfOneOrigin,
+		"FormerInode":       testImportCorrectionWithFormerInode,
+		"FormerInodeShared": testImportCorrectionWithFormerInodeOfSharedName,
+	})
+}
+
+func testImportCorrectionAfterRotation(f importFixture) {
+	f.importAndRename()
+	f.replaceFile("q", "A")
+	f.writeFiles("p=B")
+	f.requireImport("p --job-id=j --correct="+f.root+"/p", "AB")
+	f.requireRefusal("q p --job-id=j", `ambiguous`, "AB")
+	f.requireImport("q p --job-id=j --skip-ambiguous", "AB")
+	f.remove("p")
+	f.requireImport("q --job-id=j", "AB")
+}
+
+func testImportCorrectionWithoutRotatedFile(f importFixture) {
+	f.importAndRename()
+	f.remove("q")
+	f.writeFiles("p=B")
+	f.requireImport("p --job-id=j --correct="+f.root+"/p", "AB")
+	f.writeFiles("q=A")
+	for _, name := range []string{"q", "p", "q"} {
+		f.requireImport(name+" --job-id=j --correct="+f.root+"/"+name, "ABA")
+	}
+}
+
+func testImportCorrectionBesideRotatedID(f importFixture) {
+	f.writeFiles("p=A")
+	f.requireManifestImport("A", "p")
+	f.requireManifestImport("A", "p x")
+	f.rename("p", "q")
+	f.writeFiles("p=B")
+	f.run(append([]string{"import", "--correct", f.root + "/p"}, f.writeManifest("manifest.csv", "q x", "p")...)...)
+	f.requireManifestImport("AB", "q x", "p y")
+}
+
+// correctFromOtherDirectory saves v1/p=A, and v2/p=B as its correction.
+func (f importFixture) correctFromOtherDirectory() {
+	f.writeFiles("v1/p=A", "v2/p=B")
+	f.requireImport("v1 --job-id=j", "A")
+	f.requireImport("v2 --job-id=j --correct="+f.root+"/v2/p", "AB")
+}
+
+func testImportCorrectionBesideOtherVersion(f importFixture) {
+	f.correctFromOtherDirectory()
+	f.requireImport("v1 v2 --job-id=j --correct="+f.root+"/v1/p", "ABA")
+	f.requireImport("v1 v2 --job-id=j", "ABA")
+}
+
+func testImportTwoCorrectionsOfOneOrigin(f importFixture) {
+	f.correctFromOtherDirectory()
+	f.writeFiles("v1/p=C", "v2/p=D")
+	for range 2 {
+		f.requireImport("v1 v2 --job-id=j --correct="+f.root+"/v1/p --correct="+f.root+"/v2/p", "ABCD")
+	}
+}
+
+func testImportCorrectionWithFormerInode(f importFixture) {
+	f.writeFiles("p=A")
+	f.requireImport("p --job-id=j", "A")
+	f.rename("p", "q")
+	f.writeFiles("p=B")
+	f.requireImport("p --job-id=j --correct="+f.root+"/p", "AB")
+	f.remove("p")
+	f.requireImport("q --job-id=j", "AB")
+	for range 2 {
+		f.requireImport("q --job-id=j --correct="+f.root+"/q", "ABA")
+	}
+	f.requireStates("2", "status.csv", "q")
+	f.rename("q", "r")
+	f.requireImport("r --job-id=j --correct="+f.root+"/r", "ABA")
+}
+
+func testImportCorrectionWithFormerInodeOfSharedName(f importFixture) {
+	f.writeFiles("a/p=A", "b/p=C")
+	f.requireImport("a b --job-id=j", "AC")
+	f.rename("a", "old")
+	f.writeFiles("a/p=B")
+	f.requireImport("a b --job-id=j --correct="+f.root+"/a/p", "ACB")
+	f.remove("a")
+	for range 2 {
+		f.requireImport("old b --job-id=j --correct="+f.root+"/old/p", "ACBA")
+	}
+}
