@@ -277,6 +277,10 @@ func testImportAtReplacedLocation(f importFixture) {
 	f.remove("p")
 	f.requireRefusal("q --job-id=j", `ambiguous`, "A")
 	f.requireImport("q --job-id=j --skip-ambiguous", "A")
+	f.requireStates("unknown", "status.csv", "q")
+	f.rename("q", "r")
+	f.requireStates("unknown", "status.csv", "r")
+	f.requireRefusal("r --job-id=j", `ambiguous`, "A")
 }
 
 func testImportUnreadInode(f importFixture) {

@@ -52,7 +52,7 @@ func (a addedIDs) getID(record *pb.KeyRecord) string {
 
 // matchFiles returns the record of each file, or nil. The result is a duplicate if the file
 // is saved, as far as the manifest tells, and has CODE_UNAVAILABLE if that is unknown.
-func matchFiles(files []*importFile, records []*pb.KeyRecord, ids addedIDs, locations map[uint64]*pb.KeyRecord) (matches []*pb.KeyRecord, results []client.ImportResult) {
+func matchFiles(files []*importFile, records []*pb.KeyRecord, ids addedIDs, locations, reportedInodes map[uint64]*pb.KeyRecord) (matches []*pb.KeyRecord, results []client.ImportResult) {
 	m := newFileMatcher(records, ids)
 	m.indexLocations(records, locations)
 	matches, results = make([]*pb.KeyRecord, len(files)), make([]client.ImportResult, len(files))
@@ -68,7 +68,7 @@ func matchFiles(files []*importFile, records []*pb.KeyRecord, ids addedIDs, loca
 		if matches[index] != nil {
 			results[index] = compareWithRecord(file, matches[index])
 		} else {
-			results[index] = client.ImportResult{SizeBytes: file.getSizeBytes(), Err: m.checkMissing(file)}
+			results[index] = client.ImportResult{SizeBytes: file.getSizeBytes(), Err: m.checkMissing(file, reportedInodes)}
 		}
 	}
 	return matches, results
@@ -291,7 +291,7 @@ func (m *fileMatcher) findByRelativePath(file *importFile) *pb.KeyRecord {
 }
 
 // checkMissing returns an error if a file without a record may nevertheless be saved.
-func (m *fileMatcher) checkMissing(file *importFile) error {
+func (m *fileMatcher) checkMissing(file *importFile, reportedInodes map[uint64]*pb.KeyRecord) error {
 	if file.err != nil && !errors.Is(file.err, fs.ErrNotExist) {
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "%v", file.err)
 	}
@@ -307,7 +307,7 @@ func (m *fileMatcher) checkMissing(file *importFile) error {
 		if saved := m.filterByID(file, m.byFingerprint[id.Fingerprint]).GetImportFile(); saved != nil && saved.EntryFingerprint == id.EntryFingerprint {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "its inode was saved from %q; 'import --dry-run' compares them", saved.Source)
 		}
-		if record := m.filterByID(file, cmp.Or(m.byLastInode[id.EntryFingerprint], m.byLastPath[file.resolveSource()])); record != nil {
+		if record := m.filterByID(file, cmp.Or(m.byLastInode[id.EntryFingerprint], m.byLastPath[file.resolveSource()], reportedInodes[id.EntryFingerprint])); record != nil {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "it may be the file that was saved from %q; 'import --dry-run' compares them", record.ImportFile.Source)
 		}
 	}

@@ -241,6 +241,8 @@ type jobGroup struct {
 	addedIDs     addedIDs
 	// locations holds the last location of a record by its offset.
 	locations map[uint64]*pb.KeyRecord
+	// reportedInodes holds the latest location of each inode, also if its record has another one since.
+	reportedInodes map[uint64]*pb.KeyRecord
 	// digests holds those of the sources that were read.
 	digests map[sourceKey]*sourceDigests
 	// objectInfos maps the URL of each inspected object to its client.ObjectInfo, or to an error that may pass.
@@ -286,6 +288,11 @@ func (g *jobGroup) readKeyPage(ctx context.Context, jobID string) (isLast bool, 
 				g.locations = map[uint64]*pb.KeyRecord{}
 			}
 			g.locations[record.Result.GetOffset()] = record
+		} else if replica.IsInodeLocation(jobID, record) {
+			if g.reportedInodes == nil {
+				g.reportedInodes = map[uint64]*pb.KeyRecord{}
+			}
+			g.reportedInodes[record.ImportLocation.EntryFingerprint] = record
 		}
 		g.lastSequence = key.Sequence
 	}
@@ -319,7 +326,7 @@ func (c *importStatusCommand) updateResults(ctx context.Context, g *jobGroup, is
 		}
 		return
 	}
-	matches, results := matchFiles(g.files, g.records, g.addedIDs, g.locations)
+	matches, results := matchFiles(g.files, g.records, g.addedIDs, g.locations, g.reportedInodes)
 	g.results, g.isComplete = results, true
 	c.inspectObjects(ctx, g, isScanned && !slices.ContainsFunc(results, func(result client.ImportResult) bool { return !result.Duplicate }))
 	for index := range results {

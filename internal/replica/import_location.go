@@ -36,6 +36,12 @@ func IsLastLocation(jobID string, record *pb.KeyRecord) bool {
 	return record.ImportLocation != nil && bytes.Equal(record.KeyHash, deriveNumericLocationKey(jobID, locationByOffset, record.Result.GetOffset()))
 }
 
+// IsInodeLocation reports whether record is the latest location with its inode in jobID. It outlasts the last location that it indexes.
+func IsInodeLocation(jobID string, record *pb.KeyRecord) bool {
+	location := record.ImportLocation
+	return location != nil && bytes.Equal(record.KeyHash, deriveNumericLocationKey(jobID, locationByFingerprint, location.EntryFingerprint))
+}
+
 // findLastLocation returns nil if saved is nil or has no stored location.
 func (q ImportQuery) findLastLocation(find keyFinder, saved *pb.KeyRecord) *api.ImportLocation {
 	if saved == nil {
@@ -54,11 +60,11 @@ func (q ImportQuery) findByLocation(find keyFinder, hash []byte, latest *pb.KeyR
 	return saved
 }
 
-// findByFormerLocation returns the record that was once reported for the path, inode and bytes of a file without an ID, or nil.
+// findByFormerLocation returns the record that was once reported for the inode and bytes of a file without an ID, or nil.
 // Another location has replaced that one, so the importer treats the file as ambiguous instead of saving it again.
 func (q ImportQuery) findByFormerLocation(find keyFinder) *pb.KeyRecord {
 	saved := find(q.deriveInodeLocationKey())
-	if saved == nil || q.File.NameIsId || len(q.Digest) > 0 && !bytes.Equal(saved.Digest, q.Digest) || !saved.ImportLocation.EqualVT(q.makeLocation()) {
+	if saved == nil || q.File.NameIsId || len(q.Digest) > 0 && !bytes.Equal(saved.Digest, q.Digest) {
 		return nil
 	}
 	return saved
