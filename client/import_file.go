@@ -38,6 +38,8 @@ type plannedFile struct {
 	uploadID []byte
 	// dependsOnList is set if other files of the list affect identity.
 	dependsOnList bool
+	// followsIDListing is set if an earlier ImportFile of the group has the same source and an ID.
+	followsIDListing bool
 	// lacksID is set for a duplicate whose ID the group has yet to store, and lacksLocation likewise for its path or inode. Its turn does that, and sends no bytes.
 	lacksID, lacksLocation bool
 	// isHashed is set once result.Digest comes from the source, and not from a record with the same SHA-256.

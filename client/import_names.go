@@ -287,7 +287,7 @@ func (f *plannedFile) isPendingCorrection() bool {
 // unless they were corrected, and include the latest record of their name.
 func isRerun(files []*plannedFile) bool {
 	var offsets, originalOffsets []uint64
-	for index, file := range files {
+	for index, file := range slices.DeleteFunc(slices.Clone(files), (*plannedFile).hasRecordOfIDListing) {
 		if file.check.State != api.ImportCheck_STATE_SAVED && !file.isPendingCorrection() {
 			continue
 		}
@@ -302,6 +302,11 @@ func isRerun(files []*plannedFile) bool {
 	// The last file was queried first, so no other answer is older.
 	latestOffset := files[len(files)-1].check.LatestOffset
 	return slices.IsSorted(originalOffsets) && (latestOffset == nil || slices.Contains(offsets, *latestOffset))
+}
+
+// hasRecordOfIDListing reports whether the file was saved through its listing with an ID, and so not in the order of its name.
+func (f *plannedFile) hasRecordOfIDListing() bool {
+	return f.followsIDListing && f.isSaved() && f.check.SavedAs.GetNameIsId()
 }
 
 // checkLinkedFile catches a link that points at an earlier directory again. Its file

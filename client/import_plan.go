@@ -144,8 +144,12 @@ func (g *groupPlan) identifyFiles() {
 			ids[file.ID] = file
 		}
 	}
-	names := groupByName(g.distinct)
+	names, sourcesWithID := groupByName(g.distinct), make(map[string]bool)
 	for _, file := range g.distinct {
+		source := string(file.identity.Source)
+		if file.followsIDListing = sourcesWithID[source]; file.ID != "" && source != "" {
+			sourcesWithID[source] = true
+		}
 		file.dependsOnList = file.Copy != nil || file.ID == "" && len(names[string(file.identity.Name)]) > 1
 		file.identity.SharesName = file.dependsOnList && file.ID == ""
 		file.removeAliases(func(alias string) bool { return names[alias] != nil && file.ID == "" })

@@ -244,12 +244,12 @@ func testImportStatusOfChangedObject(f importFixture) {
 func testImportResumesBesideAFileWithTwoRows(f importFixture) {
 	f.writeFiles("b/q=B", "c/q=C")
 	f.requireManifestImport("B", "b/q first")
-	command := f.newCommand(append([]string{"import"}, f.writeManifest("manifest.csv", "b/q first", "c/", "b/")...)...)
-	output, violation := command.CombinedOutput()
-	if violation != nil {
-		require.Contains(f.t, string(output), "may have changed")
+	for range 2 {
+		f.requireManifestImport("BC", "b/q first", "c/", "b/")
 	}
-	knownbug.ExpectFailure(f.t, "A file with both an `id` row and a directory row can put an unsaved file of its name in conflict", violation)
+	f.writeFiles("d/q=D")
+	f.requireManifestRefusal(`may have changed`, "BC", "b/q first", "d/", "b/")
+	f.requireManifestImport("BCD", "b/q first", "c/", "b/", "d/")
 }
 
 func testImportRemainingIDBesideSkippedCopy(f importFixture) {
