@@ -32,6 +32,8 @@ type plannedFile struct {
 	// check is the leader's latest answer, until the group's check has ended.
 	check  *api.ImportCheck
 	result ImportResult
+	// aliasMatch outlasts the removal of its alias from identity.
+	aliasMatch *aliasMatch
 	// progressBytes is how far the hashing, and after it the sending, has ever come. Only a rise is progress.
 	progressBytes int64
 	// uploadID is the same in every turn, so that a later one finds the staged bytes.

@@ -73,6 +73,7 @@ func assignCopies(files []*plannedFile) []*plannedFile {
 		content
 		index uint32
 	}
+	setAliasMatches(files)
 	takenCopies, takenNames := make(map[copyKey]bool), make(map[string]bool)
 	for _, file := range selectFiles(files, (*plannedFile).isSavedFromSource) {
 		savedAs := file.check.SavedAs

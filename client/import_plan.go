@@ -217,6 +217,9 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 	acceptMovedFiles(files, g.options.JobID)
 	checkDistinctRecords(files)
 	checkMovedCorrections(files)
+	if err := g.checkUnlistedAliases(ctx, files); err != nil {
+		return err
+	}
 	for _, sameName := range groupByName(files) {
 		checkSharedName(sameName, g.options.JobID)
 		checkLinkedFile(sameName, g.options.JobID)

@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // requireStates requires the offset of each saved file of a manifest, and the state of each other one.
@@ -267,10 +266,14 @@ func testImportCopyBesideEqualSibling(f importFixture) {
 	f.writeFiles("a/s/p=A", "b/s/p=A", "new/s/p=A")
 	f.requireImport("a b --job-id=j", "AA")
 	f.remove("b")
-	_, _, _ = f.tryRun(f.buildArgs("a/s/p new/s/p --job-id=j")...) // A refusal as ambiguous would be right.
-	var violation error
-	if recordCount := f.getGroupStatus(f.group).NextOffset; recordCount != 2 {
-		violation = fmt.Errorf("the group has %d records, expected 2", recordCount)
+	f.requireRefusal("a/s/p new/s/p --job-id=j", `ambiguous.*offset 1`, "AA")
+	f.writeFiles("third/s/p=A")
+	for range 2 {
+		f.requireImport("a/s/p new/s/p third/s/p --job-id=j --skip-ambiguous", "AAA")
 	}
-	knownbug.ExpectFailure(f.t, "A copy of a saved file is saved again if an equal saved file of its name is listed beside it", violation)
+
+	f.writeFiles("c/t/q=C", "d/t/q=D", "new/t/q=D")
+	f.requireImport("c d --job-id=j", "AAACD")
+	f.requireRefusal("c/t/q new/t/q --job-id=j", `ambiguous.*offset 4`, "AAACD")
+	f.requireImport("c/t/q d/t/q new/t/q --job-id=j", "AAACDD")
 }
