@@ -32,6 +32,8 @@ func TestImportLocation(t *testing.T) {
 		"MovedAfterCopy":      testImportMovedOriginalAfterCopy,
 		"NewerThanBackup":     testImportLocationNewerThanBackup,
 		"ReplacedLocation":    testImportAtReplacedLocation,
+		"RenamedWithID":       testImportRenamedWithID,
+		"StatusOrder":         testImportStatusOrdersLocations,
 		"UnreadInode":         testImportUnreadInode,
 		"FormerPath":          testImportAtFormerPath,
 		"InodeOfOtherFile":    testImportWithInodeOfOtherFile,
@@ -281,6 +283,29 @@ func testImportAtReplacedLocation(f importFixture) {
 	f.rename("q", "r")
 	f.requireStates("unknown", "status.csv", "r")
 	f.requireRefusal("r --job-id=j", `ambiguous`, "A")
+}
+
+func testImportRenamedWithID(f importFixture) {
+	f.writeFiles("p=A", "unread=B")
+	f.requireManifestImport("AB", "p x", "unread=B y")
+	f.rename("p", "q")
+	f.rename("unread", "r")
+	f.requireManifestImport("AB", "q x", "r=B y")
+	f.replaceFile("q", "A")
+	f.replaceFile("r", "B")
+	f.requireManifestImport("AB", "q", "r=B")
+}
+
+// Both records have the last path q. The later location decides, not the later record.
+func testImportStatusOrdersLocations(f importFixture) {
+	f.writeFiles("a=A", "b=B")
+	f.requireImport("a b --job-id=j", "AB")
+	for _, name := range []string{"b", "a"} {
+		f.rename(name, "q")
+		f.requireImport("q --job-id=j", "AB")
+	}
+	f.replaceFile("q", "A")
+	f.requireStates("0", "status.csv", "q")
 }
 
 func testImportUnreadInode(f importFixture) {

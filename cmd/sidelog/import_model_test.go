@@ -92,9 +92,9 @@ type importModel struct {
 	sha256Percent int
 	files         []*modelFile
 	records       []*modelRecord
-	// reusesPaths lets files take the freePaths that others have left. The importer may then refuse more files.
-	reusesPaths bool
-	freePaths   []string
+	// reusesPaths lets files take the freePaths that others have left. Once one has, the importer may refuse more files.
+	reusesPaths, hasReusedPath bool
+	freePaths                  []string
 	// recordCounts counts the records by the base name of their source.
 	recordCounts map[string]int
 	nextNumber   int
@@ -116,7 +116,7 @@ func (m *importModel) drawPath(name string) string {
 	if m.reusesPaths && len(m.freePaths) > 0 && m.random.IntN(3) > 0 {
 		index := m.random.IntN(len(m.freePaths))
 		path := m.freePaths[index]
-		m.freePaths = slices.Delete(m.freePaths, index, index+1)
+		m.freePaths, m.hasReusedPath = slices.Delete(m.freePaths, index, index+1), true
 		return path
 	}
 	directory := m.makeUnique("d")
@@ -342,8 +342,11 @@ func (m *importModel) mayRefuse(file *modelFile, files []*modelFile, corrects bo
 		return other != file && other.getName() == file.getName() && !other.isNew()
 	})
 	switch {
-	case m.reusesPaths:
-		return true
+	case m.hasReusedPath:
+		// In a job, a stored ID decides, unless an equal file without an ID claims its record, or a later record has its path.
+		return !m.hasJob || file.isDisplaced || !file.isIDListed || !file.isIDStored || !file.isSaved() ||
+			slices.ContainsFunc(files, func(other *modelFile) bool { return !other.isIDListed && other.data == file.data }) ||
+			slices.ContainsFunc(m.records[file.offset+1:], func(record *modelRecord) bool { return record.path == file.path })
 	case m.isIdentified(file):
 		return m.hasJob && !file.isSaved() && !corrects
 	case !file.isSaved(), file.getName() != filepath.Base(m.records[file.offset].path) && recordCount > 0:
@@ -384,7 +387,7 @@ func (m *importModel) checkStatus(files []*modelFile) {
 	require.Len(m.t, results, len(files))
 	for _, file := range files {
 		result := results[file.path]
-		if m.reusesPaths {
+		if m.hasReusedPath {
 			require.True(m.t, result.State != "saved" || m.records[*result.Offset].data == file.data, "false status of %s", file.path)
 			continue
 		}
