@@ -42,7 +42,7 @@ type ImportFile struct {
 	// Copy is the file's ImportResult.Copy from an import of the full list, if this list is a part of it.
 	Copy *uint32
 	// OtherOffsets holds the records of the saved files that this part of the list omits. If one has the
-	// name and bytes of a file with Copy or ID, that file is a further copy instead of being ambiguous.
+	// name and bytes of a file with Copy, ID or a shared name, that file is a further copy instead of being ambiguous.
 	OtherOffsets []OffsetRange
 	// IsCorrection saves the file as a new record if its job has saved other bytes for it.
 	IsCorrection bool

@@ -129,7 +129,8 @@ func (f *plannedFile) hasOmittedRecord() bool {
 // skipTakenCopies gives each file whose copy index belongs to one of its OtherOffsets the next one, and reports whether there was any.
 func skipTakenCopies(files []*plannedFile) bool {
 	taken := selectFiles(files, func(f *plannedFile) bool {
-		return f.Copy != nil && f.check.State == api.ImportCheck_STATE_OTHER_SOURCE && f.check.SavedAs.GetCopy() == f.identity.Copy && f.hasOmittedRecord()
+		return (f.Copy != nil || f.identity.SharesName) && f.check.State == api.ImportCheck_STATE_OTHER_SOURCE &&
+			f.check.SavedAs.GetCopy() == f.identity.Copy && f.hasOmittedRecord()
 	})
 	for _, file := range taken {
 		file.Copy = new(file.identity.Copy + 1)

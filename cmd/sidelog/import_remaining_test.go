@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // writeRemaining imports rows, of which one is absent, and returns the path of the remaining manifest.
@@ -85,10 +84,17 @@ func TestImportRemainingAfterSavedDirectoryWasAbsent(t *testing.T) {
 	f.rename("m0", "absent")
 	remaining := f.writeRemaining("m0", "m1", "m2")
 	f.rename("absent", "m0")
-	_, stderr, violation := f.tryRun("import", "--manifest", remaining)
-	if violation != nil {
-		require.Contains(t, stderr, "is ambiguous")
+	for range 2 {
+		f.run("import", "--manifest", remaining)
+		f.requireLog("AAA")
 	}
 	f.requireManifestImport("AAA", "m0", "m1", "m2")
-	knownbug.ExpectFailure(t, "A remaining manifest can refuse a file if a saved directory was absent", violation)
+
+	// A copy of m2, which this list omits, stays ambiguous.
+	f.writeFiles("copy/p=A")
+	f.rename("m0", "absent")
+	remaining = f.writeRemaining("m0", "m1", "copy")
+	f.rename("absent", "m0")
+	f.requireFailure(`is ambiguous.*offset 2`, "import", "--manifest", remaining)
+	f.requireLog("AAA")
 }

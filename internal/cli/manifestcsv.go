@@ -214,10 +214,11 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 		return quoteField(path)
 	}
 	savedOffsets, hasSavedWithoutSHA256 := map[string][]client.OffsetRange{}, map[string]bool{}
-	hasSkippedAmbiguous := map[string]bool{}
+	hasSkippedAmbiguous, hasListingError := map[string]bool{}, map[string]bool{}
 	for index, result := range results {
 		group := files[index].group
 		hasSkippedAmbiguous[group] = hasSkippedAmbiguous[group] || (result.Err == nil && result.IsAmbiguous)
+		hasListingError[group] = hasListingError[group] || files[index].err != nil
 		if result.Err == nil && files[index].sha256 == nil {
 			hasSavedWithoutSHA256[group] = true
 		}
@@ -248,6 +249,13 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 				if hasUncertainCopy = true; hasSkippedAmbiguous[file.group] {
 					newOffsets = nil // The record that an ambiguous file got may be this file's.
 				}
+			}
+			// The record of an ambiguous file may be that of a file that could not be listed.
+			if file.id == "" && result.Err != nil && result.IsAmbiguous && hasListingError[file.group] &&
+				!slices.ContainsFunc(newOffsets, func(saved client.OffsetRange) bool {
+					return saved.First <= result.Offset && result.Offset <= saved.Last
+				}) {
+				hasUncertainCopy = true
 			}
 			if results == nil || result.Err != nil {
 				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s,%s,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
