@@ -1,9 +1,11 @@
 package main
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // TestImportCorrectionOrigin checks which records a correction supersedes.
@@ -18,6 +20,8 @@ func TestImportCorrectionOrigin(t *testing.T) {
 		"TwoCorrections":    testImportTwoCorrectionsOfOneOrigin,
 		"FormerInode":       testImportCorrectionWithFormerInode,
 		"FormerInodeShared": testImportCorrectionWithFormerInodeOfSharedName,
+		"ReassignedID":      testImportCorrectionWithReassignedID,
+		"StatusOfMovedID":   testImportStatusOfMovedID,
 	})
 }
 
@@ -100,4 +104,25 @@ func testImportCorrectionWithFormerInodeOfSharedName(f importFixture) {
 	for range 2 {
 		f.requireImport("old b --job-id=j --correct="+f.root+"/old/p", "ACBA")
 	}
+}
+
+func testImportCorrectionWithReassignedID(f importFixture) {
+	f.writeFiles("p=A", "q=B")
+	f.requireManifestImport("A", "p x")
+	args := append([]string{"import", "--correct", f.root + "/q"}, f.writeManifest("manifest.csv", "p", "q x")...)
+	f.run(args...)
+	_, _, violation := f.tryRun(args...)
+	f.requireLog("AB")
+	knownbug.ExpectFailure(f.t, "A correction that takes the `id` of another listed file puts that file in conflict in a rerun", violation)
+}
+
+func testImportStatusOfMovedID(f importFixture) {
+	f.correctSourceOfID()
+	f.requireManifestImport("AB", "q x")
+	var violation error
+	args := append([]string{"import-status", "--list"}, f.writeManifest("status.csv", "q x")...)
+	if state := runJSONLines[fileOutput](f.shell, args...)[0].State; state != "saved" {
+		violation = fmt.Errorf("the state of q is %q, expected saved", state)
+	}
+	knownbug.ExpectFailure(f.t, "`import-status` reports a conflict for a moved file with an added `id` after a correction at its former path", violation)
 }

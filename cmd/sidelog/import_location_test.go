@@ -371,13 +371,18 @@ func testImportSkipsNoRecordOfOtherID(f importFixture) {
 	f.requireManifestImport("ABA", "a/p x", "b/p y")
 }
 
-func testImportCorrectionAtSourceOfID(f importFixture) {
+// correctSourceOfID moves p=A, which has the added ID x, to q, and saves p=B as a correction.
+func (f importFixture) correctSourceOfID() {
 	f.writeFiles("p=A")
 	f.requireManifestImport("A", "p")
 	f.requireManifestImport("A", "p x")
 	f.rename("p", "q")
 	f.writeFiles("p=B")
 	f.requireImport("p --job-id=j --correct="+f.root+"/p", "AB")
+}
+
+func testImportCorrectionAtSourceOfID(f importFixture) {
+	f.correctSourceOfID()
 	f.requireManifestRefusal(`"y" is ambiguous.*offset 1`, "AB", "q x", "p y")
 	f.run(append([]string{"import", "--skip-ambiguous"}, f.writeManifest("manifest.csv", "q x", "p y")...)...)
 	f.requireStates("unknown", "status.csv", "p y")
