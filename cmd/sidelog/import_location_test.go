@@ -325,6 +325,7 @@ func testImportAtSourceOfID(f importFixture) {
 	f.rename("p", "q")
 	f.requireManifestImport("A", "q x")
 	f.writeFiles("p=A")
+	f.requireStates("0 unknown", "status.csv", "p", "q x")
 	remaining := filepath.Join(f.t.TempDir(), "remaining.csv")
 	f.requireFailure(`ambiguous`, append([]string{"import", "--remaining", remaining}, f.writeManifest("manifest.csv", "q x", "p")...)...)
 	f.requireFailure(`ambiguous`, "import", "--manifest", remaining)

@@ -298,6 +298,10 @@ func (m *fileMatcher) checkMissing(file *importFile, reportedInodes map[uint64]*
 	if m.directories[file.getAbsolutePath()] || m.directories[file.getRelativePath()] && file.relativePath != "" {
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the path is a directory that this machine cannot list")
 	}
+	// Another listed file has claimed the record of the ID by its path.
+	if record := m.byName[file.id]; file.id != "" && m.addedIDs.getID(record) == file.id {
+		return newUnknownFileError(record.ImportFile)
+	}
 	// A correction without an ID may be this file, although it supersedes a file with another ID.
 	if record := m.byPath[file.resolveSource()]; record.GetImportFile().IsCorrection() && !record.ImportFile.NameIsId {
 		return newUnknownFileError(record.ImportFile)
