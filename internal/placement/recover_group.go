@@ -41,7 +41,7 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 	}
 	var former *pb.Descriptor
 	var committedID uint64
-	var sourceIDs []uint64
+	var sourceIDs, replacedIDs []uint64
 	addresses := map[uint64]string{}
 	l.inspect(func(c *control.Controller) {
 		record := l.service.catalog.FindGroup(request.Group)
@@ -49,6 +49,7 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 		former = c.GetConfig(committedID)
 		predecessorIDs, _ := c.ListPredecessors(former.GetGroupId())
 		sourceIDs = append([]uint64{former.GetGroupId()}, predecessorIDs...)
+		replacedIDs = c.ListReplacedGroupIDs(former.GetGroupId())
 		for _, storeID := range slices.Concat(c.ListHolders(former), record.GetTargetStoreIds()) {
 			addresses[storeID] = c.GetAddress(storeID)
 		}
@@ -70,7 +71,7 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 	if err != nil {
 		return nil, err
 	}
-	recovery, err := l.service.chooseSources(ctx, former.Name, sourceIDs, addresses)
+	recovery, err := l.service.chooseSources(ctx, former.Name, sourceIDs, replacedIDs, addresses)
 	if err != nil {
 		return nil, err
 	}
@@ -154,10 +155,14 @@ func (l *leader) checkRecoverable(request *api.RecoverGroupRequest, former *pb.D
 
 // chooseSources finds the newest log of groupIDs, and the stores of addresses that hold a part of that group. A predecessor's
 // log is the newest if only partial copies of its successor are left. The recipient has that log, so it probably fetches the least.
-func (s *Service) chooseSources(ctx context.Context, name string, groupIDs []uint64, addresses map[uint64]string) (*metapb.RecoverReplicaRequest, error) {
+// Without any such log, it takes the first of fallbackIDs that has one. Their terms are not comparable with those of a successor that has taken writes.
+func (s *Service) chooseSources(ctx context.Context, name string, groupIDs, fallbackIDs []uint64, addresses map[uint64]string) (*metapb.RecoverReplicaRequest, error) {
 	var recovery *metapb.RecoverReplicaRequest
 	var newest *pb.LogCopy
-	for _, groupID := range groupIDs {
+	for index, groupID := range slices.Concat(groupIDs, fallbackIDs) {
+		if index >= len(groupIDs) && newest != nil {
+			break
+		}
 		sourceAddresses := map[uint64]string{}
 		for _, storeID := range slices.Sorted(maps.Keys(addresses)) {
 			response, err := s.newCopySource(storeID, addresses[storeID])(ctx, &pb.CopyRequest{GroupId: groupID})

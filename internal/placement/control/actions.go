@@ -110,9 +110,11 @@ func (c *Controller) completeRemoval(s *store, action *metapb.Action, result *me
 	if result.Error != nil {
 		s.nextRemoval = c.now.Add(sweepInterval)
 	} else if action.KeepsLog {
+		s.retiredGroupIDs[action.GroupId] = true
 		c.completeRetirement(s, action.GroupId, result.Replica)
 	} else if action.ReplicaId >= min(s.removals[action.GroupId], pb.ReplacedTombstone) {
 		delete(s.removals, action.GroupId)
+		delete(s.retiredGroupIDs, action.GroupId)
 		c.groups[action.GroupId].dropUnlistedHolder(s.record.Id)
 	}
 }

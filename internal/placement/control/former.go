@@ -49,6 +49,12 @@ func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discar
 		if isLeaderless || (slices.ContainsFunc(g.config.Members, isNeeded) && (!mayDiscardEarly || !c.verifyOtherCopies(g, s, formerID))) {
 			discard.KeepGroupIds = append(discard.KeepGroupIds, g.id)
 		}
+		// listGroupsOfUnreadStore handles the other replaced groups.
+		for _, log := range g.replacedLogs {
+			if isDirectoryMerged(log, formerID, s) && c.mayHoldLastReplacedCopy(s, g) {
+				discard.KeepGroupIds = append(discard.KeepGroupIds, log.GroupId)
+			}
+		}
 	}
 	return discard
 }

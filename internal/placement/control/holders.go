@@ -44,8 +44,9 @@ func (c *Controller) listKnownHolders(groupID uint64) []uint64 {
 	if g := c.groups[groupID]; g != nil {
 		storeIDs = append(storeIDs, slices.DeleteFunc(g.listReplicaStores(), func(storeID uint64) bool { return !c.isLive(storeID) })...)
 		// A node that continues its session does not report a removed replica again.
+		groupIDs := append(c.ListReplacedGroupIDs(groupID), groupID)
 		for storeID, s := range c.stores {
-			if s.live && s.removals[groupID] != 0 {
+			if s.live && slices.ContainsFunc(groupIDs, func(removedID uint64) bool { return s.removals[removedID] != 0 }) {
 				storeIDs = append(storeIDs, storeID)
 			}
 		}
@@ -89,6 +90,16 @@ func (c *Controller) mayHoldLastCopy(s *store, groupID uint64) bool {
 	if g == nil || g.isRetired || groupID == catalog.MetaGroupID {
 		return false
 	}
+	return !c.hasLeaderSinceReturn(g, s)
+}
+
+// mayHoldLastReplacedCopy is mayHoldLastCopy for the replica on s of a group that successor has replaced.
+func (c *Controller) mayHoldLastReplacedCopy(s *store, successor *group) bool {
+	return !catalog.IsVoter(successor.config, s.record.Id) && (successor.needsFormerCopiesOn(s) || !c.hasLeaderSinceReturn(successor, s))
+}
+
+// hasLeaderSinceReturn reports whether a live leader of g has reported since s last started a session or became live.
+func (c *Controller) hasLeaderSinceReturn(g *group, s *store) bool {
 	leader := c.stores[g.observed.leader]
-	return !c.isLive(g.observed.leader) || leader.lastReport.Before(s.sessionTime) || leader.lastReport.Before(s.liveTime)
+	return c.isLive(g.observed.leader) && !leader.lastReport.Before(s.sessionTime) && !leader.lastReport.Before(s.liveTime)
 }

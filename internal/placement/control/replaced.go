@@ -23,13 +23,20 @@ func (t *groupTable) DescribeReplacedLogs(kept *metapb.ReplacedLog, sourceID uin
 	if g == nil {
 		return logs
 	}
+	readStoreIDs := kept.MergedStoreIds
+	if source := t.findReplacedLog(sourceID); source != nil && (!g.isRecovering() || !slices.Contains(g.predecessorIDs, sourceID)) {
+		// The later groups may have other records in place of the source's uncommitted ones, and from source.IntactOffset on.
+		kept.IntactOffset = min(kept.IntactOffset, kept.CommittedOffset, source.IntactOffset)
+		// The recovery has not fenced sourceID, so a replica that awaits its comparison may have grown since the copy.
+		readStoreIDs = slices.DeleteFunc(slices.Clone(readStoreIDs), func(storeID uint64) bool { return !slices.Contains(source.MergedStoreIds, storeID) })
+	}
 	for _, log := range g.replacedLogs {
 		log = log.CloneVT()
 		if kept.IntactOffset < log.IntactOffset {
 			log.IntactOffset, log.MergedStoreIds = kept.IntactOffset, nil
 		}
 		if log.GroupId == sourceID {
-			log.MergedStoreIds = slices.Concat(log.MergedStoreIds, kept.MergedStoreIds)
+			log.MergedStoreIds = slices.Concat(log.MergedStoreIds, readStoreIDs)
 		}
 		logs = append(logs, log)
 	}
@@ -46,6 +53,18 @@ func (t *groupTable) setReplacedLogs(g *group, logs []*metapb.ReplacedLog) {
 	for _, log := range logs {
 		t.successors[log.GroupId] = g
 	}
+}
+
+// ListReplacedGroupIDs returns the unlisted groups that groupID has replaced, the latest first.
+func (t *groupTable) ListReplacedGroupIDs(groupID uint64) (replacedIDs []uint64) {
+	if g := t.groups[groupID]; g != nil {
+		for _, log := range g.replacedLogs {
+			replacedIDs = append(replacedIDs, log.GroupId)
+		}
+	}
+	slices.Sort(replacedIDs)
+	slices.Reverse(replacedIDs)
+	return replacedIDs
 }
 
 // findReplacedLog returns nil unless a listed group has replaced groupID.
@@ -73,6 +92,13 @@ func (c *Controller) buildRemoval(s *store, groupID uint64) *metapb.Action {
 	action.KeepsLog = c.isRetired(groupID) || c.predecessors[groupID].isNeededOn(s)
 	if log := c.findReplacedLog(groupID); log != nil {
 		action.ReplicaId, action.KeepsLog = pb.ReplacedTombstone, action.KeepsLog || !slices.Contains(log.MergedStoreIds, s.record.Id)
+		if !action.KeepsLog && c.mayHoldLastReplacedCopy(s, c.successors[groupID]) {
+			if s.retiredGroupIDs[groupID] {
+				return nil
+			}
+			// A restart removes the recovery's fence, so only a retired replica may stay (I11).
+			action.KeepsLog = true
+		}
 	}
 	// Below format 4, what a retirement leaves on s would tell a recovered catalog that the group was deleted.
 	if action.KeepsLog && c.requiredVersion >= pb.ClusterVersion4 && s.status.GetRequiredVersion() < pb.ClusterVersion4 {
@@ -123,7 +149,7 @@ func hasOtherRecords(replica *pb.ReplicaSummary, log *metapb.ReplacedLog) bool {
 func (c *Controller) listGroupsOfUnreadStore(formerID uint64, s *store, presence map[uint64]bool) (unreadIDs []uint64) {
 	for _, groupID := range slices.Sorted(maps.Keys(c.successors)) {
 		switch log := c.findReplacedLog(groupID); {
-		case log == nil || slices.Contains(log.MergedStoreIds, formerID) || slices.Contains(log.MergedStoreIds, s.record.Id):
+		case log == nil || isDirectoryMerged(log, formerID, s):
 		case presence[groupID]:
 			c.listReplacedGroup(log.Config)
 		default:
@@ -134,6 +160,11 @@ func (c *Controller) listGroupsOfUnreadStore(formerID uint64, s *store, presence
 		}
 	}
 	return unreadIDs
+}
+
+// isDirectoryMerged reports whether log covers the lost store formerID in the directory of s.
+func isDirectoryMerged(log *metapb.ReplacedLog, formerID uint64, s *store) bool {
+	return slices.Contains(log.MergedStoreIds, formerID) || slices.Contains(log.MergedStoreIds, s.record.Id)
 }
 
 // listReplacedGroup lists a group that has a successor again.

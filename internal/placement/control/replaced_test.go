@@ -73,9 +73,10 @@ func TestReturningReplicaIsKeptOnlyForRecordsThatItsSuccessorLacks(t *testing.T)
 		"a replica that was scanned": {1, 5, 11, false},
 	} {
 		f, former := newReplacementFixture(t)
-		f.replaceGroup(t, former.GroupId, 10)
+		successorID := f.replaceGroup(t, former.GroupId, 10)
 		for range 2 {
 			f.changeLeader()
+			f.reportSuccessorLeader(successorID)
 			require.Equal(t, test.isKept, f.returnReplica(t, test.storeID, former, test.lastTerm, test.nextOffset), name)
 			require.Equal(t, test.isKept, f.committed.FindGroup(former.GetDisplacedName()) != nil, name)
 		}

@@ -20,6 +20,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 	s := c.registerStore(request.Status)
 	if request.Sequence == 0 {
 		s.sessionID, s.nextSequence, s.sessionTime = request.SessionId, 0, now
+		clear(s.retiredGroupIDs)
 	}
 	if request.SessionId != s.sessionID || request.Sequence != s.nextSequence {
 		return &metapb.ReportResponse{SessionExpired: true}

@@ -19,7 +19,7 @@ type storeTable struct {
 func (t *storeTable) getOrAddStore(storeID uint64) *store {
 	s := t.stores[storeID]
 	if s == nil {
-		s = &store{record: &metapb.Store{Id: storeID}, lastReport: t.now, removals: map[uint64]uint64{}}
+		s = &store{record: &metapb.Store{Id: storeID}, lastReport: t.now, removals: map[uint64]uint64{}, retiredGroupIDs: map[uint64]bool{}}
 		t.stores[storeID] = s
 	}
 	return s

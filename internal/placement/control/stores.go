@@ -32,6 +32,8 @@ type store struct {
 	// isDrainConfirmed means that the node was draining at its latest report, and was told to continue.
 	isDrainConfirmed bool
 
+	// retiredGroupIDs holds the groups whose retirement the store has confirmed in this session.
+	retiredGroupIDs map[uint64]bool
 	// removals maps group IDs to the highest replica ID that is to be destroyed.
 	removals    map[uint64]uint64
 	removing    bool // a batch of removals is in flight
