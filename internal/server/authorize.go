@@ -161,10 +161,13 @@ func authorizeAppendRequest(caller *session, request any) error {
 }
 
 // authorizeCommand reserves for admins the commands that can drop records which
-// a cursor still needs, and any command that it does not know.
+// a cursor still needs, those with a restore_id, and any command that it does not know.
 func authorizeCommand(caller *session, request any) error {
 	command := request.(*api.CommandRequest)
 	role := security.RoleAdmin
+	if len(command.GetRestoreId()) > 0 {
+		return caller.authorizeGroup(role, command.GetGroup())
+	}
 	switch kind := command.GetCommand().(type) {
 	case *api.CommandRequest_SetCursor:
 		return authorizeCursor(caller, command.GetGroup(), kind.SetCursor.GetName())
