@@ -36,8 +36,6 @@ type httpAppend struct {
 	// prefix is the buffered start of the body, or all of it if isBuffered.
 	prefix     []byte
 	isBuffered bool
-	// isConsumed means that bytes after prefix were read, so the body cannot be read again.
-	isConsumed bool
 	readBytes  uint64
 	// idleError is set once a read has timed out.
 	idleError atomic.Pointer[api.Error]
@@ -83,7 +81,7 @@ func handleAppendRecord(c *call) error {
 	}
 	operation := routedOperation{attempt: a.attempt, bufferedBody: a.prefix}
 	if !a.isBuffered {
-		operation.bufferedBody, operation.streamedBody = nil, a.openBody()
+		operation.bufferedBody, operation.streamedBody = nil, a.prependPrefix(a)
 		if err := c.server.limits.uploads.acquire(); err != nil {
 			c.server.metrics.countWriteFailure(err)
 			return err
@@ -130,13 +128,12 @@ func (a *httpAppend) bufferPrefix() (err error) {
 		return nil
 	}
 	a.prefix, err = io.ReadAll(io.LimitReader(a, api.SideloadThresholdBytes))
-	a.isBuffered, a.isConsumed = len(a.prefix) < api.SideloadThresholdBytes, false
+	a.isBuffered = len(a.prefix) < api.SideloadThresholdBytes
 	return err
 }
 
 // Read reads the request body, with an idle timeout.
 func (a *httpAppend) Read(buffer []byte) (int, error) {
-	a.isConsumed = true
 	a.setReadState(time.Now())
 	if sizeBytes := a.request.ContentLength; sizeBytes < 0 || sizeBytes >= pacing.PacketBytes {
 		getSession(a.request.Context()).flow.MarkReceiving()
@@ -156,17 +153,37 @@ func (a *httpAppend) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (a *httpAppend) openBody() io.Reader {
-	if a.isBuffered {
-		return bytes.NewReader(a.prefix)
+func (a *httpAppend) prependPrefix(remainder io.Reader) io.Reader {
+	return io.MultiReader(bytes.NewReader(a.prefix), remainder)
+}
+
+// attemptReader is one attempt's access to the body after the prefix. A goroutine of a
+// failed upload can begin a read after the attempt has returned, and must not take the next attempt's bytes.
+type attemptReader struct {
+	source io.Reader
+	// firstCall runs in the first Read or in release, whichever is earlier.
+	firstCall  sync.Once
+	isConsumed bool
+}
+
+func (r *attemptReader) Read(buffer []byte) (int, error) {
+	if r.firstCall.Do(func() { r.isConsumed = true }); !r.isConsumed {
+		return 0, io.ErrClosedPipe
 	}
-	return io.MultiReader(bytes.NewReader(a.prefix), a)
+	return r.source.Read(buffer)
+}
+
+// release reports whether source is unread. If so, every later Read fails.
+func (r *attemptReader) release() (isUnread bool) {
+	r.firstCall.Do(func() {})
+	return !r.isConsumed
 }
 
 func (a *httpAppend) attempt(groupID uint64) error {
 	a.header.GroupId = groupID
-	response, err := a.appendRecord()
-	if a.isConsumed && isReroutable(err) {
+	remainder := &attemptReader{source: a}
+	response, err := a.appendRecord(remainder)
+	if !remainder.release() && isReroutable(err) {
 		// The remainder of a partly read body must not become a record.
 		return finalError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "the upload to group %q failed: %v; send the record again", a.group, err)}
 	}
@@ -176,11 +193,11 @@ func (a *httpAppend) attempt(groupID uint64) error {
 	return err
 }
 
-func (a *httpAppend) appendRecord() (*api.AppendResponse, error) {
+func (a *httpAppend) appendRecord(remainder io.Reader) (*api.AppendResponse, error) {
 	header := a.header
 	if !a.isBuffered {
 		startTime := time.Now()
-		response, err := a.node.AppendFrom(a.request.Context(), header, a.openBody())
+		response, err := a.node.AppendFrom(a.request.Context(), header, a.prependPrefix(remainder))
 		// net/http cancels the context on the connection's EOF or read timeout, before Read can report it.
 		if err != nil && a.request.Context().Err() != nil && api.AsError(err).Outcome == api.Outcome_OUTCOME_REFUSED {
 			err = cmp.Or(a.idleError.Load(), api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "request body was cut off: the client closed the connection"))
