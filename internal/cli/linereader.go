@@ -43,6 +43,7 @@ func startLineReader(ctx context.Context, input io.Reader, watchdog *watchdog) *
 func (r *lineReader) scan(ctx context.Context, input io.Reader) error {
 	scanner := bufio.NewScanner(input)
 	scanner.Buffer(nil, maxLineBytes)
+	scanner.Split(splitLine)
 	lineCount := 0
 	// After a read error, the scanner still yields the incomplete last line.
 	for ; scanner.Scan() && scanner.Err() == nil && r.readAhead.Acquire(ctx, int64(len(scanner.Bytes()))) == nil; lineCount++ {
@@ -56,6 +57,14 @@ func (r *lineReader) scan(ctx context.Context, input io.Reader) error {
 		return fmt.Errorf("read line %d, of at most %d bytes: %w", lineCount+1, maxLineBytes, err)
 	}
 	return nil
+}
+
+// splitLine is bufio.ScanLines, except that it keeps a CR at the end of the input.
+func splitLine(data []byte, isAtEOF bool) (int, []byte, error) {
+	if isAtEOF && len(data) > 0 && bytes.IndexByte(data, '\n') < 0 {
+		return len(data), data, nil
+	}
+	return bufio.ScanLines(data, isAtEOF)
 }
 
 // peek returns the next lines, which fit in one batch if each has overheadBytes more. A line
