@@ -29,7 +29,7 @@ func WriteDurably(path string, write func(io.Writer) error) error {
 			return err
 		}
 	}
-	return writeDurably(vfs.Default, localpath.Clean(path), write)
+	return writeDurably(newReplacementFS(path), localpath.Clean(path), write)
 }
 
 // isOpenInProcess recognizes the target of /dev/stdout or /dev/fd/N, to which the caller may be appending.

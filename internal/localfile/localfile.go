@@ -20,9 +20,9 @@ const PartialPrefix = ".partial-"
 
 // WriteAtomically replaces path with the output of write. After an error or a
 // crash, path holds its former contents or the whole output. Call SyncDirectory
-// to make the replacement itself durable.
+// to make the replacement itself durable. A replaced file keeps its permissions.
 func WriteAtomically(path string, write func(io.Writer) error) error {
-	return WriteAtomicallyFS(vfs.Default, path, write)
+	return WriteAtomicallyFS(newReplacementFS(path), path, write)
 }
 
 // WriteAtomicallyFS is WriteAtomically on fs.
