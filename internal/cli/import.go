@@ -137,6 +137,10 @@ func (c *importCommand) invalidateRemaining() error {
 	if c.readsRemaining() {
 		return nil
 	}
+	// Any other file may be an input, which only the list can tell.
+	if isManifest, err := isRemainingManifest(c.remainingPath); !isManifest {
+		return err
+	}
 	if err := markOutdated(c.remainingPath); err != nil {
 		return fmt.Errorf("cannot write --remaining %s: %w", c.remainingPath, err)
 	}
@@ -211,6 +215,9 @@ func (c *importCommand) readsRemaining() bool {
 func (c *importCommand) expandEntries(entries []importEntry) error {
 	if c.remainingPath == "" {
 		return c.listEntries(c.command.Context(), entries)
+	}
+	if err := c.checkRemainingIsNotInput(entries); err != nil {
+		return err
 	}
 	c.files = make([]importFile, len(entries))
 	for index, entry := range entries {

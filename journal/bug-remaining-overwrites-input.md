@@ -1,0 +1,9 @@
+# `import --remaining` overwrote an input file
+
+- **Found by** an independent model tester, as a lead.
+- **Symptom:** `import g in/p --remaining in/p`, and the same with the directory `in`, destroyed `in/p` before saving it, and exited with 0.
+- **Cause:** The command marked and replaced any file at that path before it listed its inputs.
+- **Fix:** Only a file with the header of a remaining manifest is marked `OUTDATED`. If another file exists there, and is not `--manifest`,
+  the local inputs are listed once more beforehand, and the import is refused if it is among them.
+- **Rejected:** Refusing every existing file, which would break `--remaining "$(mktemp)"`.
+- **Test:** `sidelog.TestImportRemainingKeepsInputFiles`.
