@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -18,6 +21,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
@@ -30,6 +34,7 @@ func TestAppend(t *testing.T) {
 	f.run("LostAnswers", testAppendLostAnswers)
 	f.run("StickyUnknown", testAppendStickyUnknown)
 	f.run("ExpiredProducer", testAppendExpiredProducer)
+	f.run("ExpiredKey", testAppendExpiredKey)
 	f.run("ExpiredCall", testAppendExpiredCall)
 	f.run("SlowAnswer", testAppendSlowAnswer)
 	f.run("BufferLimitAndClose", testAppendBufferLimitAndClose)
@@ -248,6 +253,43 @@ func testAppendExpiredProducer(t *testing.T, f *fixture) {
 
 	records := slices.DeleteFunc(f.readAll(group), func(data string) bool { return data == "" })
 	require.Equal(t, []string{"idle", "renewed", "uploaded", "forgotten", "keyed"}, records)
+}
+
+// A missing key refutes a doubtful attempt only while that key cannot have been evicted.
+func testAppendExpiredKey(t *testing.T, f *fixture) {
+	group, records := f.createGroup(), slices.Repeat([]*api.NewRecord{{}}, api.MaxBatchRecords)
+	// The first attempt has an unknown outcome and appends nothing. Other writers then add at least recordCount records.
+	appendAfterDoubt := func(method string, sizeBytes, recordCount int) error {
+		appendOthers := sync.OnceValue(func() (err error) {
+			for count := 0; count < recordCount && err == nil; count += len(records) {
+				_, err = group.AppendBatch(f.ctx, records)
+			}
+			return errors.Join(err, evictProducers(f, group))
+		})
+		failAttempt := failOnce(func(any) bool { return assert.NoError(t, appendOthers()) })
+		hooks := streamHooks{method: method, beforeSend: failAttempt}
+		if method == api.Log_Upload_FullMethodName {
+			var once sync.Once
+			hooks.beforeSend = func(message any) error {
+				if request, _ := message.(*api.UploadRequest); request.GetCommit() != nil {
+					once.Do(func() { request.Step = nil })
+				}
+				return nil
+			}
+			hooks.replaceError = func(err error) error {
+				if api.GetCode(err) == api.Code_CODE_INVALID_ARGUMENT {
+					return cmp.Or(failAttempt(nil), err)
+				}
+				return err
+			}
+		}
+		_, err := f.reopen(group, hooks.buildConfig()).Append(f.ctx, make([]byte, sizeBytes), client.WithKey(fmt.Sprint(method, recordCount)))
+		return err
+	}
+	for method, sizeBytes := range map[string]int{api.Log_AppendStream_FullMethodName: 1, api.Log_Upload_FullMethodName: api.MaxBatchBytes + 1} {
+		requireError(t, appendAfterDoubt(method, sizeBytes, replica.MaxKeyCount), api.Code_CODE_PRODUCER_EXPIRED, api.Outcome_OUTCOME_UNKNOWN)
+		require.NoError(t, appendAfterDoubt(method, sizeBytes, 0))
+	}
 }
 
 func testAppendExpiredCall(t *testing.T, f *fixture) {

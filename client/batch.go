@@ -55,8 +55,8 @@ type batch struct {
 	// position rises from the head to the tail, and is equal for the parts of a split batch.
 	position uint64
 	// sequence is 0 until the first attempt.
-	sequence  uint64
-	minOffset uint64
+	sequence uint64
+	bound    attemptBound
 	// requestID is nonzero while an attempt is in flight.
 	requestID uint64
 	// previousSequence is the batch that the latest attempt depends on, or 0.

@@ -1,6 +1,6 @@
 package client
 
-// A keyless append keeps its min_offset once an attempt has an unknown outcome, and the group refuses
+// An append keeps its min_offset once an attempt has an unknown outcome, and the group refuses
 // the retry if it has forgotten any producer above that offset. So the first attempt needs a recent one.
 
 import (
@@ -12,6 +12,34 @@ import (
 
 // maxOffsetAge is how long a group's observed next offset counts as recent.
 const maxOffsetAge = 10 * time.Second
+
+// A group still has a key after this many newer offsets and this time. Both leave a margin to its limits.
+const (
+	keyWindowOffsets  = 200_000
+	keyWindowDuration = 6 * 24 * time.Hour
+)
+
+// attemptBound is an offset and a wall-clock time that precede every attempt of a call that can be in the log.
+type attemptBound struct {
+	minOffset  uint64
+	timeUnixMs int64
+}
+
+func newAttemptBound(nextOffset uint64) attemptBound {
+	return attemptBound{nextOffset, time.Now().UnixMilli()}
+}
+
+// advance handles a CODE_PRODUCER_EXPIRED with nextOffset, and reports whether the call can be retried. The group has not found
+// the call's key, which refutes an attempt with an unknown outcome unless that key may have been evicted. No append evicts an import's.
+func (b *attemptBound) advance(nextOffset uint64, isUnknown bool, settings *appendSettings) bool {
+	retainsKey := settings.isKeyed() && time.Since(time.UnixMilli(b.timeUnixMs)) < keyWindowDuration &&
+		(settings.importFile != nil || nextOffset < b.minOffset+keyWindowOffsets)
+	if nextOffset <= b.minOffset || isUnknown && !retainsKey {
+		return false
+	}
+	*b = newAttemptBound(nextOffset)
+	return true
+}
 
 // clockOrigin is the zero of Group.offsetExpiryTime.
 var clockOrigin = time.Now()
@@ -38,7 +66,7 @@ func (g *Group) refreshOffset(ctx context.Context, router router) error {
 
 // needsOffset reports whether b must wait for refreshOffset.
 func (p *pipeline) needsOffset(b *batch) bool {
-	return !b.isUnknown && !b.settings.isKeyed() && !p.group.hasRecentOffset()
+	return !b.isUnknown && b.settings.importFile == nil && !p.group.hasRecentOffset()
 }
 
 // startOffsetRefresh uses no call's context, because the oldest call of a backlog has less than a round trip left.

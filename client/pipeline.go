@@ -258,9 +258,8 @@ func (p *pipeline) collect(stream *appendStream, message *outgoingMessage) {
 			p.lastSequence++
 			b.sequence, b.isOpen = p.lastSequence, false
 		}
-		// A key recognizes an earlier attempt even if the producer has expired.
-		if !b.isUnknown || b.settings.key != "" {
-			b.minOffset = p.group.nextOffset.Load()
+		if !b.isUnknown {
+			b.bound = newAttemptBound(p.group.nextOffset.Load())
 		}
 		b.previousSequence = 0
 		if b.previous != nil {
@@ -316,7 +315,7 @@ func (p *pipeline) recordFailure(b *batch, failure *api.Error) *api.Error {
 		}
 	case failure.Code == api.Code_CODE_PRODUCER_EXPIRED:
 		storeMax(&p.group.nextOffset, failure.NextOffset)
-		if b.isUnknown && b.settings.key == "" || failure.NextOffset <= b.minOffset {
+		if !b.bound.advance(failure.NextOffset, b.isUnknown, &b.settings) {
 			return failure
 		}
 	case p.needsRewind && isRoutable(failure.Code):

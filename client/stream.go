@@ -116,7 +116,7 @@ func (m *outgoingMessage) add(p *pipeline, b *batch) uint64 {
 	m.header.Group, m.header.GroupId, m.header.RequestId = p.group.name, p.group.id, m.lastRequestID
 	b.settings.fillOptions(m.header.Options)
 	producer := m.header.Options.Producer
-	producer.Id, producer.Sequence, producer.MinOffset = p.producerID, b.sequence, b.minOffset
+	producer.Id, producer.Sequence, producer.MinOffset = p.producerID, b.sequence, b.bound.minOffset
 	producer.MinSequence, producer.PreviousSequence = p.head.sequence, b.previousSequence
 	m.encoded = b.appendRequest(m.encoded, m.header)
 	m.senders = append(m.senders, p)

@@ -80,6 +80,7 @@ type upload struct {
 	firstFailure error
 	// isUnknown is set once a commit may have been applied.
 	isUnknown bool
+	bound     attemptBound
 }
 
 func (g *Group) newUpload(settings appendSettings) *upload {
@@ -105,7 +106,7 @@ func (u *upload) run(ctx context.Context) (AppendResult, error) {
 	if err := u.settings.validate(); err != nil {
 		return AppendResult{}, err
 	}
-	if !u.settings.isKeyed() && !u.group.hasRecentOffset() {
+	if u.settings.importFile == nil && !u.group.hasRecentOffset() {
 		if err := u.group.refreshOffset(ctx, &u.leaderRouter); err != nil {
 			return AppendResult{}, err
 		}
@@ -129,12 +130,9 @@ func (u *upload) run(ctx context.Context) (AppendResult, error) {
 	return u.group.newAppendResult(response, u.settings.isKeyed()), nil
 }
 
-// canRenewProducer reports whether no attempt can be in the log, or the key would find it.
-func (u *upload) canRenewProducer() bool { return !u.isUnknown || u.settings.isKeyed() }
-
 // recordFailure implements router.
 func (u *upload) recordFailure(target *node, failure *api.Error, failingFor time.Duration) *api.Error {
-	if failure.Code == api.Code_CODE_PRODUCER_EXPIRED && u.canRenewProducer() && failure.NextOffset > u.header.Options.Producer.GetMinOffset() {
+	if failure.Code == api.Code_CODE_PRODUCER_EXPIRED && u.bound.advance(failure.NextOffset, u.isUnknown, &u.settings) {
 		storeMax(&u.group.nextOffset, failure.NextOffset)
 		return nil
 	}
@@ -190,9 +188,10 @@ func (u *upload) stage(ctx context.Context, target *node) (api.Log_UploadClient,
 	if err != nil {
 		return nil, nil, err
 	}
-	if u.canRenewProducer() {
-		u.header.Options.Producer.MinOffset = u.group.nextOffset.Load()
+	if !u.isUnknown {
+		u.bound = newAttemptBound(u.group.nextOffset.Load())
 	}
+	u.header.Options.Producer.MinOffset = u.bound.minOffset
 	// When Send fails, the next Recv returns the cause.
 	_ = stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Header{Header: u.header}})
 	response, err := receiveUploadResponse(stream, target)
