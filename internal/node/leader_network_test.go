@@ -1,0 +1,41 @@
+package node
+
+import (
+	"context"
+	"net"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/knownbug"
+)
+
+func TestLeaderThatCannotForwardPayloadsHandsOver(t *testing.T) {
+	t.Parallel()
+	var impaired atomic.Pointer[testNode]
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		time.Sleep(sweepTime)
+		impaired.Store(g.getLeader())
+		violation := g.tryUpload(g.getLeader())
+		for deadline := time.Now().Add(time.Minute); violation != nil && time.Now().Before(deadline); time.Sleep(2 * time.Second) {
+			g.appendRecords([]byte("inline"))
+			violation = g.tryUpload(g.getLeader())
+		}
+		impaired.Store(nil)
+		require.NoError(t, g.tryUpload(g.getLeader()))
+		time.Sleep(sweepTime)
+		knownbug.ExpectFailure(t, "A leader that cannot forward payloads keeps its leadership", violation)
+	}, func(n *testNode) {
+		dial := n.options.Dial
+		n.options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			if impaired.Load() == n {
+				return nil, os.ErrDeadlineExceeded
+			}
+			return dial(ctx, address)
+		}
+	})
+}
