@@ -15,6 +15,8 @@ func TestImportCorrectionOrigin(t *testing.T) {
 	runImportTests(t, sh, map[string]func(importFixture){
 		"Rotated":           testImportCorrectionAfterRotation,
 		"RotatedAndAbsent":  testImportCorrectionWithoutRotatedFile,
+		"RotatedTwice":      testImportCorrectionAfterTwoRotations,
+		"ListedAfterMove":   testImportCorrectionListedAfterMove,
 		"RotatedWithID":     testImportCorrectionBesideRotatedID,
 		"BothVersions":      testImportCorrectionBesideOtherVersion,
 		"TwoCorrections":    testImportTwoCorrectionsOfOneOrigin,
@@ -125,4 +127,35 @@ func testImportStatusOfMovedID(f importFixture) {
 		violation = fmt.Errorf("the state of q is %q, expected saved", state)
 	}
 	knownbug.ExpectFailure(f.t, "`import-status` reports a conflict for a moved file with an added `id` after a correction at its former path", violation)
+}
+
+func (f importFixture) compareRecordCount(expectedCount uint64) error {
+	if recordCount := f.getGroupStatus(f.group).NextOffset; recordCount != expectedCount {
+		return fmt.Errorf("the group has %d records, expected %d", recordCount, expectedCount)
+	}
+	return nil
+}
+
+func testImportCorrectionAfterTwoRotations(f importFixture) {
+	f.writeFiles("p=A")
+	f.requireImport("p --job-id=j", "A")
+	f.rename("p", "q")
+	f.writeFiles("p=B")
+	f.requireImport("p --job-id=j --correct="+f.root+"/p", "AB")
+	f.rename("p", "r")
+	f.requireImport("q r --job-id=j", "AB")
+	f.run(f.buildArgs("q r --job-id=j --correct=" + f.root + "/q --correct=" + f.root + "/r")...)
+	knownbug.ExpectFailure(f.t, "`--correct` saves an unchanged, rotated file again", f.compareRecordCount(2))
+}
+
+func testImportCorrectionListedAfterMove(f importFixture) {
+	f.writeFiles("a/p=A")
+	f.requireImport("a --job-id=j", "A")
+	f.rename("a", "old")
+	f.requireImport("old --job-id=j", "A")
+	f.writeFiles("a/p=B")
+	f.requireImport("a --job-id=j --correct="+f.root+"/a/p", "AB")
+	f.remove("a")
+	f.run(f.buildArgs("old --job-id=j --correct=" + f.root + "/old/p")...)
+	knownbug.ExpectFailure(f.t, "`--correct` can report a moved file's superseded bytes as a duplicate", f.compareRecordCount(3))
 }

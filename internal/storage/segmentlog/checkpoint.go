@@ -93,7 +93,9 @@ func (l *Log) saveCheckpoint(checkpoint position) error {
 	if err = cmp.Or(l.config.GetFailure(), err); err != nil {
 		return err
 	}
+	l.mutex.Lock() // The copy of a rewrite reads it without maintenanceToken.
 	l.maintenance.checkpoint = checkpoint
+	l.mutex.Unlock()
 	l.markObsolete()
 	return nil
 }
