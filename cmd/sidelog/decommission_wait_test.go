@@ -30,6 +30,7 @@ func TestUnfinishedDecommissioningNamesItsCauses(t *testing.T) {
 	t.Parallel()
 	for expectedPattern, node := range map[string]*api.NodeStatus{
 		"may need its lost store, or its disk has not confirmed their removal; .* stop a node whose disk hangs": {Live: true},
+		"may have the last copy of an unavailable group; .* 'sidelog node mark-lost node:1'":                    {Address: "node:1"},
 		"still has 2 replicas and leads 1": {Live: true, ReplicaCount: 2, LeaderCount: 1},
 	} {
 		node.State = api.NodeState_NODE_STATE_DECOMMISSIONING

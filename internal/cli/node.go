@@ -197,6 +197,10 @@ func waitForNode(ctx context.Context, s *session, node *api.NodeStatus,
 			return nil, fmt.Errorf("the node has no replicas, but a group may need its lost store, or its disk has not confirmed their removal; "+
 				"recover the unavailable groups first, or stop a node whose disk hangs: %w", err)
 		}
+		if node.GetState() == api.NodeState_NODE_STATE_DECOMMISSIONING && isDown(node) && node.GetReplicaCount() == 0 {
+			return nil, fmt.Errorf("the node is down, and its directory may have the last copy of an unavailable group; "+
+				"recover the unavailable groups first, or give up its copies with 'sidelog node mark-lost %s': %w", node.GetAddress(), err)
+		}
 		return nil, fmt.Errorf("the node still has %d replicas and leads %d: %w", node.GetReplicaCount(), node.GetLeaderCount(), err)
 	}
 	return node, nil

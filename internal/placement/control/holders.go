@@ -55,7 +55,7 @@ func (c *Controller) listKnownHolders(groupID uint64) []uint64 {
 }
 
 // mayHoldNeededCopies reports whether a group may need a copy in the directory of s that memberCount omits:
-// one in a lost store, a retired replica, or a replica that the catalog's configuration lacks (I13).
+// one in a lost store, a retired or removed replica, or a replica that the catalog's configuration lacks (I13).
 func (c *Controller) mayHoldNeededCopies(s *store) bool {
 	// A live node discards its lost stores once no group needs them.
 	if (s.live && s.hasFormerStores) || c.IsLivenessUnknown(s.record.Id) {
@@ -63,6 +63,12 @@ func (c *Controller) mayHoldNeededCopies(s *store) bool {
 	}
 	for _, p := range c.predecessors {
 		if p.retiredStores[s] {
+			return true
+		}
+	}
+	for groupID := range s.removals {
+		isReplaced := c.findReplacedLog(groupID) != nil
+		if c.mayHoldLastCopy(s, groupID) || c.predecessors[groupID].isNeededOn(s) || (isReplaced && c.mayHoldLastReplacedCopy(s, c.successors[groupID])) {
 			return true
 		}
 	}
@@ -75,12 +81,19 @@ func (c *Controller) mayHoldNeededCopies(s *store) bool {
 			}
 		}
 	}
+	mayHoldAnyGroup := mayHaveFormerStores || s.mayHaveUnreportedReplicas()
 	for _, g := range c.groupsByName {
-		if (mayHaveFormerStores || slices.Contains(g.unlistedHolderIDs, s.record.Id)) && (!c.isLive(g.observed.leader) || g.isRecovering()) {
+		if (mayHoldAnyGroup || slices.Contains(g.unlistedHolderIDs, s.record.Id)) && (!c.isLive(g.observed.leader) || g.isRecovering()) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayHaveUnreportedReplicas reports whether s.removals may be incomplete. The catalog does not record removals,
+// so a controller learns them from a complete report, and scheduleRemoval skips a lost store.
+func (s *store) mayHaveUnreportedReplicas() bool {
+	return !s.live && (s.liveTime.IsZero() || s.nextSequence == 0)
 }
 
 // mayHoldLastCopy reports whether a recovery may need the replica on s that the group has removed. The voters

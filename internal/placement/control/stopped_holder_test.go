@@ -1,0 +1,70 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+)
+
+// decommissionStoppedStore returns the state of store 3 after a sweep in which it is down and decommissioning.
+func (f *recoveryFixture) decommissionStoppedStore() api.NodeState {
+	f.SuspectStores([]uint64{3})
+	s := f.stores[3]
+	f.editStore(s, func(record *metapb.Store) { record.State = api.NodeState_NODE_STATE_DECOMMISSIONING })
+	s.tally = tally{}
+	f.finishDecommissioning()
+	return s.record.State
+}
+
+func TestStoppedStoreIsNotDecommissionedWhileItMayHoldALastCopy(t *testing.T) {
+	// Each returns the ID of a group without a leader, whose records store 3 has outside the group's configuration.
+	for copyName, dropReplica := range map[string]func(f *recoveryFixture, former *pb.Descriptor) uint64{
+		"replaced group": func(f *recoveryFixture, former *pb.Descriptor) uint64 {
+			successorID := f.replaceGroup(t, former.GroupId, 10)
+			f.reportSuccessorLeader(successorID)
+			f.groups[successorID].observed.leader = 0
+			f.scheduleRemoval(3, former.GroupId, allReplicaIDs)
+			return successorID
+		},
+		"removed replica": func(f *recoveryFixture, former *pb.Descriptor) uint64 {
+			config := catalog.NewDescriptor(former.GroupId, "g", []uint64{1, 2, 4})
+			config.Index, config.Members[2].ReplicaId, config.NextReplicaId = config.Index+1, 4, 5
+			f.observeConfig(f.groups[former.GroupId], config)
+			f.setTarget(f.groups[former.GroupId], []uint64{1, 2, 4})
+			return former.GroupId
+		},
+	} {
+		for _, history := range []string{"reported", "marked as lost", "unknown to the meta leader"} {
+			t.Run(copyName+"/"+history, func(t *testing.T) {
+				f, former := newReplacementFixture(t)
+				if history == "marked as lost" {
+					f.SuspectStores([]uint64{3})
+					f.editStore(f.stores[3], func(record *metapb.Store) { record.State = api.NodeState_NODE_STATE_LOST })
+				}
+				groupID := dropReplica(f, former)
+				if history == "unknown to the meta leader" {
+					f.dirtyGroups[groupID] = f.groups[groupID]
+					for _, mutation := range f.takeMutations() {
+						f.committed.Apply(mutation)
+					}
+					f.Controller = New(f.committed, f.metaConfig, f.deadAfter, f.now)
+					f.reportReplicas(1)
+				}
+				require.Equal(t, api.NodeState_NODE_STATE_DECOMMISSIONING, f.decommissionStoppedStore())
+				f.reportSuccessorLeader(groupID)
+				require.Equal(t, api.NodeState_NODE_STATE_DECOMMISSIONED, f.decommissionStoppedStore())
+			})
+		}
+	}
+}
+
+func TestStoppedStoreIsDecommissionedIfItHasNoRemovedReplicaOfTheUnavailableGroup(t *testing.T) {
+	f, config := newReplacementFixture(t)
+	require.Zero(t, f.groups[config.GroupId].observed.leader)
+	require.Equal(t, api.NodeState_NODE_STATE_DECOMMISSIONED, f.decommissionStoppedStore())
+}
