@@ -77,6 +77,10 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 	}
 	recovery.Clone.BeforeOffset, recovery.Clone.FillLost, recovery.Clone.AcceptUnverified = request.BeforeOffset, request.FillLost, request.AcceptUnverified
 	source := recovery.SourceAddresses[recovery.Recipient.StoreId]
+	var divergenceOffset uint64
+	l.inspect(func(c *control.Controller) {
+		divergenceOffset = c.FindDivergenceOffset(former.GroupId, recovery.Clone.SourceGroupId, slices.Collect(maps.Keys(recovery.SourceAddresses)))
+	})
 	var response *api.RecoverGroupResponse
 	if request.AcceptDataLoss {
 		// Replacement nodes may still be starting, and the version rises once the missing ones are lost. Otherwise replaceGroup says so.
@@ -86,11 +90,11 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 			return c.HasRecoveryTarget(former.GroupId, recovery.Recipient.StoreId) && c.CheckRecoveryVersion() == nil
 		})
 		err = l.tryRecipients(ctx, recovery, func() (err error) {
-			response, err = l.replaceGroup(ctx, request, former, sourceIDs, addresses, recovery)
+			response, err = l.replaceGroup(ctx, request, former, sourceIDs, addresses, recovery, divergenceOffset)
 			return err
 		})
 	} else {
-		response, err = l.service.sendRecovery(ctx, recovery)
+		response, err = l.service.sendRecovery(ctx, recovery, divergenceOffset)
 	}
 	if err != nil {
 		return nil, err
@@ -155,15 +159,18 @@ func (l *leader) checkRecoverable(request *api.RecoverGroupRequest, former *pb.D
 
 // chooseSources finds the newest log of groupIDs, and the stores of addresses that hold a part of that group. A predecessor's
 // log is the newest if only partial copies of its successor are left. The recipient has that log, so it probably fetches the least.
-// Without any such log, it takes the first of fallbackIDs that has one. Their terms are not comparable with those of a successor that has taken writes.
+// Without any such log, or with one that ends before its state, as a learner's does, it tries fallbackIDs in order.
+// Their terms are not comparable with those of a successor that has taken writes, so their log must also be longer.
 func (s *Service) chooseSources(ctx context.Context, name string, groupIDs, fallbackIDs []uint64, addresses map[uint64]string) (*metapb.RecoverReplicaRequest, error) {
 	var recovery *metapb.RecoverReplicaRequest
 	var newest *pb.LogCopy
 	for index, groupID := range slices.Concat(groupIDs, fallbackIDs) {
-		if index >= len(groupIDs) && newest != nil {
+		isFallback := index >= len(groupIDs)
+		if isFallback && newest.GetLastIndex() >= max(newest.GetState().GetIndex(), 1) {
 			break
 		}
-		sourceAddresses := map[uint64]string{}
+		var groupNewest *pb.LogCopy
+		candidate := &metapb.RecoverReplicaRequest{SourceAddresses: map[uint64]string{}, Clone: &pb.CloneRequest{SourceGroupId: groupID}}
 		for _, storeID := range slices.Sorted(maps.Keys(addresses)) {
 			response, err := s.newCopySource(storeID, addresses[storeID])(ctx, &pb.CopyRequest{GroupId: groupID})
 			if err != nil {
@@ -171,11 +178,13 @@ func (s *Service) chooseSources(ctx context.Context, name string, groupIDs, fall
 			} else if response.Copy == nil {
 				continue
 			}
-			sourceAddresses[storeID] = addresses[storeID]
-			if newest == nil || response.Copy.CompareLast(newest) > 0 {
-				newest = response.Copy
-				recovery = &metapb.RecoverReplicaRequest{Recipient: s.buildRecipient(storeID), SourceAddresses: sourceAddresses, Clone: &pb.CloneRequest{SourceGroupId: groupID}}
+			candidate.SourceAddresses[storeID] = addresses[storeID]
+			if groupNewest == nil || response.Copy.CompareLast(groupNewest) > 0 {
+				groupNewest, candidate.Recipient = response.Copy, s.buildRecipient(storeID)
 			}
+		}
+		if groupNewest != nil && (newest == nil || (groupNewest.CompareLast(newest) > 0 && (!isFallback || groupNewest.LastIndex > newest.LastIndex))) {
+			newest, recovery = groupNewest, candidate
 		}
 	}
 	if newest == nil {
@@ -207,12 +216,29 @@ func describeSourceError(address string, err error) error {
 	return api.Refusedf(api.Code_CODE_INTERNAL, "cannot read the copies on node %s; repeat the command, or stop that node to recover without them: %v", address, api.AsError(err))
 }
 
-func (s *Service) sendRecovery(ctx context.Context, recovery *metapb.RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {
+// sendRecovery makes or previews the copy. Its records from divergenceOffset on are unverified.
+func (s *Service) sendRecovery(ctx context.Context, recovery *metapb.RecoverReplicaRequest, divergenceOffset uint64) (*api.RecoverGroupResponse, error) {
 	peer, err := s.connections.getPeer(recovery.SourceAddresses[recovery.Recipient.StoreId])
 	if err != nil {
 		return nil, err
 	}
-	return peer.RecoverReplica(ctx, recovery)
+	response, err := peer.RecoverReplica(ctx, recovery)
+	if err != nil {
+		return nil, err
+	}
+	firstOffset := max(divergenceOffset, response.FirstOffset)
+	if firstOffset >= response.NextOffset {
+		return response, nil
+	}
+	if clone := recovery.Clone; clone.Group != nil && !clone.AcceptUnverified {
+		return nil, api.Refusedf(api.Code_CODE_DAMAGED, "the newest reachable log is that of the replaced group %d, and its successor may have acknowledged other records at offsets [%d, %d); "+
+			"start a node of the successor, or pass before_offset %[2]d, which drops those records, or accept_unverified, which keeps them", clone.SourceGroupId, firstOffset, response.NextOffset)
+	}
+	if unverified := response.UnverifiedOffsets; unverified != nil {
+		firstOffset = min(firstOffset, unverified.FirstOffset)
+	}
+	response.UnverifiedOffsets = &api.OffsetRange{FirstOffset: firstOffset, NextOffset: response.NextOffset}
+	return response, nil
 }
 
 // tryRecipients directs recovery to one store after another, until attempt finds room: to its recipient, and then to the others by their free space.
@@ -244,7 +270,7 @@ func (l *leader) tryRecipients(ctx context.Context, recovery *metapb.RecoverRepl
 
 // replaceGroup replaces former, which is the first of formerIDs. The others are its predecessors. addresses holds the answering stores.
 func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequest, former *pb.Descriptor, formerIDs []uint64,
-	addresses map[uint64]string, recovery *metapb.RecoverReplicaRequest,
+	addresses map[uint64]string, recovery *metapb.RecoverReplicaRequest, divergenceOffset uint64,
 ) (*api.RecoverGroupResponse, error) {
 	clone, storeID, formerID := recovery.Clone, recovery.Recipient.StoreId, former.GroupId
 	err := l.update(ctx, func(c *control.Controller) (err error) {
@@ -273,7 +299,7 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 			recovery.SourceAddresses[holderID] = addresses[holderID] // Its replica may be newer than chooseSources.
 		}
 	}
-	response, err := l.service.sendRecovery(ctx, recovery)
+	response, err := l.service.sendRecovery(ctx, recovery, divergenceOffset)
 	if err != nil {
 		return nil, err
 	}
@@ -299,7 +325,7 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 		return nil, err
 	}
 	l.service.logger.Warn("recovered a group; acknowledged records may be lost", "group", clone.Group.Name, "former_group_id", formerID,
-		"group_id", clone.Group.GroupId, "recipient", recovery.SourceAddresses[storeID], "first_offset", response.FirstOffset, "next_offset", response.NextOffset,
+		"source_group_id", clone.SourceGroupId, "group_id", clone.Group.GroupId, "recipient", recovery.SourceAddresses[storeID], "first_offset", response.FirstOffset, "next_offset", response.NextOffset,
 		"lost_offsets", api.FormatOffsetRanges(response.LostOffsets), "lost_entry_count", response.LostEntryCount, "unverified_offsets", response.UnverifiedOffsets,
 		"missing_key_count", response.MissingKeyCount, "lost_key_count", response.LostKeyCount)
 	return response, nil

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"math"
 	"net"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
@@ -16,28 +18,81 @@ import (
 type copySourcePeer struct {
 	metapb.UnimplementedPeerServer
 	copiesByGroupID map[uint64]*pb.LogCopy
+	response        *api.RecoverGroupResponse
 }
 
 func (p copySourcePeer) ReadCopy(_ context.Context, request *metapb.ReadCopyRequest) (*pb.CopyResponse, error) {
 	return &pb.CopyResponse{Copy: p.copiesByGroupID[request.Copy.GroupId]}, nil
 }
 
+func (p copySourcePeer) RecoverReplica(context.Context, *metapb.RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {
+	return p.response, nil
+}
+
+// startCopySource serves peer as store 1, and returns a service that can call it.
+func startCopySource(t *testing.T, peer copySourcePeer) (s *Service, addresses map[uint64]string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	metapb.RegisterPeerServer(server, peer)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	s = &Service{node: mockNode{}, connections: newConnectionPool([]grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())})}
+	t.Cleanup(s.connections.close)
+	return s, map[uint64]string{1: listener.Addr().String()}
+}
+
+// chooseSourceID returns the source for a recovery of group 4, which has replaced the groups 3 and 2.
+func chooseSourceID(t *testing.T, copies map[uint64]*pb.LogCopy) uint64 {
+	s, addresses := startCopySource(t, copySourcePeer{copiesByGroupID: copies})
+	recovery, err := s.chooseSources(t.Context(), "g", []uint64{4}, []uint64{3, 2}, addresses)
+	require.NoError(t, err)
+	return recovery.Clone.SourceGroupId
+}
+
 func TestRecoveryReadsAReplacedGroupOnlyWithoutACopyOfALaterGroup(t *testing.T) {
 	for expectedID, copies := range map[uint64]map[uint64]*pb.LogCopy{
-		2: {2: {LastTerm: 9}},
-		3: {2: {LastTerm: 9}, 3: {LastTerm: 8}},
-		4: {2: {LastTerm: 9}, 3: {LastTerm: 8}, 4: {LastTerm: 7}},
+		2: {2: {LastTerm: 9, LastIndex: 9}},
+		3: {2: {LastTerm: 9, LastIndex: 9}, 3: {LastTerm: 8, LastIndex: 8}},
+		4: {2: {LastTerm: 9, LastIndex: 9}, 3: {LastTerm: 8, LastIndex: 8}, 4: {LastTerm: 7, LastIndex: 7}},
 	} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.Equal(t, expectedID, chooseSourceID(t, copies))
+	}
+}
+
+func TestRecoveryPrefersAReplacedGroupToAShorterPartialCopyOfItsSuccessor(t *testing.T) {
+	state := &pb.GroupState{Index: 30}
+	for name, test := range map[string]struct {
+		successor  *pb.LogCopy
+		expectedID uint64
+	}{
+		"empty learner":              {&pb.LogCopy{LastTerm: 1, LastIndex: 1, State: state}, 2},
+		"lost store without entries": {&pb.LogCopy{}, 2},
+		"shorter learner":            {&pb.LogCopy{LastTerm: 5, LastIndex: 9, State: state}, 2},
+		"equal learner":              {&pb.LogCopy{LastTerm: 5, LastIndex: 10, State: state}, 4},
+		"longer with a lower term":   {&pb.LogCopy{LastTerm: 4, LastIndex: 20, State: state}, 4},
+		"shorter with a higher term": {&pb.LogCopy{LastTerm: 6, LastIndex: 9, State: state}, 4},
+	} {
+		require.Equal(t, test.expectedID, chooseSourceID(t, map[uint64]*pb.LogCopy{2: {LastTerm: 5, LastIndex: 10}, 4: test.successor}), name)
+	}
+}
+
+func TestRecoveryKeepsRecordsFromTheDivergenceOffsetOnlyAsUnverified(t *testing.T) {
+	s, addresses := startCopySource(t, copySourcePeer{response: &api.RecoverGroupResponse{FirstOffset: 2, NextOffset: 5}})
+	sendClone := func(clone *pb.CloneRequest, divergenceOffset uint64) (*api.RecoverGroupResponse, error) {
+		return s.sendRecovery(t.Context(), &metapb.RecoverReplicaRequest{Recipient: s.buildRecipient(1), SourceAddresses: addresses, Clone: clone}, divergenceOffset)
+	}
+	clone := &pb.CloneRequest{Group: &pb.Descriptor{GroupId: 4}}
+	for _, divergenceOffset := range []uint64{5, math.MaxUint64} {
+		response, err := sendClone(clone, divergenceOffset)
 		require.NoError(t, err)
-		server := grpc.NewServer()
-		metapb.RegisterPeerServer(server, copySourcePeer{copiesByGroupID: copies})
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
-		s := &Service{node: mockNode{}, connections: newConnectionPool([]grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials())})}
-		t.Cleanup(s.connections.close)
-		recovery, err := s.chooseSources(t.Context(), "g", []uint64{4}, []uint64{3, 2}, map[uint64]string{1: listener.Addr().String()})
+		require.Nil(t, response.UnverifiedOffsets)
+	}
+	_, err := sendClone(clone, 3)
+	require.ErrorContains(t, err, "other records at offsets [3, 5)")
+	for _, previewOrAccepted := range []*pb.CloneRequest{{}, {Group: clone.Group, AcceptUnverified: true}} {
+		response, err := sendClone(previewOrAccepted, 0)
 		require.NoError(t, err)
-		require.Equal(t, expectedID, recovery.Clone.SourceGroupId)
+		require.Equal(t, []uint64{2, 5}, []uint64{response.UnverifiedOffsets.GetFirstOffset(), response.UnverifiedOffsets.GetNextOffset()})
 	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -79,5 +80,25 @@ func TestRecoveryFromAReplacedGroupCoversOnlyTheCommonCommittedRecords(t *testin
 		require.Equal(t, []uint64{test.expectedOffset, test.expectedOffset}, []uint64{logs[0].IntactOffset, logs[1].IntactOffset})
 		require.Contains(t, logs[1].MergedStoreIds, uint64(1))
 		require.NotContains(t, logs[1].MergedStoreIds, uint64(3), "store 3 was neither fenced nor compared")
+		require.Empty(t, logs[0].MergedStoreIds, "no partial copy of the successor was read")
 	}
+}
+
+func TestRecoveryFromAGroupThatWasListedDuringTheCopyCoversNoRecord(t *testing.T) {
+	f, former, successorID := newLostSuccessorFixture(t, false)
+	f.listReplacedGroup(former)
+	kept := &metapb.ReplacedLog{GroupId: successorID, IntactOffset: 12, CommittedOffset: 12}
+	require.Zero(t, f.DescribeReplacedLogs(kept, former.GroupId)[0].IntactOffset)
+	require.Zero(t, f.FindDivergenceOffset(successorID, former.GroupId, []uint64{1}))
+}
+
+func TestSuccessorDivergesFromTheEndOfTheKeptRecordsOnceItTakesWrites(t *testing.T) {
+	f, former := newReplacementFixture(t)
+	successorID := f.replaceGroup(t, former.GroupId, 10)
+	f.KeepPredecessors(successorID, []uint64{former.GroupId})
+	require.Equal(t, uint64(math.MaxUint64), f.FindDivergenceOffset(successorID, former.GroupId, []uint64{1, 3}))
+	f.reportSuccessorLeader(successorID)
+	require.Equal(t, uint64(math.MaxUint64), f.FindDivergenceOffset(successorID, successorID, []uint64{1, 3}))
+	require.Equal(t, uint64(10), f.FindDivergenceOffset(successorID, former.GroupId, []uint64{1}))
+	require.Equal(t, uint64(8), f.FindDivergenceOffset(successorID, former.GroupId, []uint64{1, 3}), "store 3 was not compared")
 }

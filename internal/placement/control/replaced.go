@@ -7,6 +7,7 @@ package control
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -24,11 +25,15 @@ func (t *groupTable) DescribeReplacedLogs(kept *metapb.ReplacedLog, sourceID uin
 		return logs
 	}
 	readStoreIDs := kept.MergedStoreIds
-	if source := t.findReplacedLog(sourceID); source != nil && (!g.isRecovering() || !slices.Contains(g.predecessorIDs, sourceID)) {
+	if g.mayHaveDivergedFrom(sourceID) {
+		// source is nil if sourceID was listed again during the copy.
+		source := t.findReplacedLog(sourceID)
 		// The later groups may have other records in place of the source's uncommitted ones, and from source.IntactOffset on.
-		kept.IntactOffset = min(kept.IntactOffset, kept.CommittedOffset, source.IntactOffset)
+		kept.IntactOffset = min(kept.IntactOffset, kept.CommittedOffset, source.GetIntactOffset())
 		// The recovery has not fenced sourceID, so a replica that awaits its comparison may have grown since the copy.
-		readStoreIDs = slices.DeleteFunc(slices.Clone(readStoreIDs), func(storeID uint64) bool { return !slices.Contains(source.MergedStoreIds, storeID) })
+		readStoreIDs = slices.DeleteFunc(slices.Clone(readStoreIDs), func(storeID uint64) bool { return !slices.Contains(source.GetMergedStoreIds(), storeID) })
+		// The recovery has not read any partial copy of g.
+		kept.MergedStoreIds = nil
 	}
 	for _, log := range g.replacedLogs {
 		log = log.CloneVT()
@@ -41,6 +46,25 @@ func (t *groupTable) DescribeReplacedLogs(kept *metapb.ReplacedLog, sourceID uin
 		logs = append(logs, log)
 	}
 	return logs
+}
+
+// mayHaveDivergedFrom reports whether sourceID is an earlier group, after which g or one between them may have taken writes.
+func (g *group) mayHaveDivergedFrom(sourceID uint64) bool {
+	return sourceID != g.id && (!g.isRecovering() || !slices.Contains(g.predecessorIDs, sourceID))
+}
+
+// FindDivergenceOffset returns the offset from which groupID may have acknowledged other records than
+// those in the copies of sourceID on storeIDs, or math.MaxUint64.
+func (t *groupTable) FindDivergenceOffset(groupID, sourceID uint64, storeIDs []uint64) uint64 {
+	if g := t.groups[groupID]; g == nil || !g.mayHaveDivergedFrom(sourceID) {
+		return math.MaxUint64
+	}
+	source := t.findReplacedLog(sourceID)
+	// A copy that awaits its comparison may have overwritten the records that were kept without being known as committed.
+	if slices.ContainsFunc(storeIDs, func(storeID uint64) bool { return !slices.Contains(source.GetMergedStoreIds(), storeID) }) {
+		return min(source.GetIntactOffset(), source.GetCommittedOffset())
+	}
+	return source.GetIntactOffset()
 }
 
 // KeepReplacedLogs records what groupID has kept of the groups that it has replaced. It follows FinishRecovery.

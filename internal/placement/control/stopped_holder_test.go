@@ -23,15 +23,15 @@ func (f *recoveryFixture) decommissionStoppedStore() api.NodeState {
 
 func TestStoppedStoreIsNotDecommissionedWhileItMayHoldALastCopy(t *testing.T) {
 	// Each returns the ID of a group without a leader, whose records store 3 has outside the group's configuration.
-	for copyName, dropReplica := range map[string]func(f *recoveryFixture, former *pb.Descriptor) uint64{
-		"replaced group": func(f *recoveryFixture, former *pb.Descriptor) uint64 {
+	for copyName, dropReplica := range map[string]func(t *testing.T, f *recoveryFixture, former *pb.Descriptor) uint64{
+		"replaced group": func(t *testing.T, f *recoveryFixture, former *pb.Descriptor) uint64 {
 			successorID := f.replaceGroup(t, former.GroupId, 10)
 			f.reportSuccessorLeader(successorID)
 			f.groups[successorID].observed.leader = 0
 			f.scheduleRemoval(3, former.GroupId, allReplicaIDs)
 			return successorID
 		},
-		"removed replica": func(f *recoveryFixture, former *pb.Descriptor) uint64 {
+		"removed replica": func(_ *testing.T, f *recoveryFixture, former *pb.Descriptor) uint64 {
 			config := catalog.NewDescriptor(former.GroupId, "g", []uint64{1, 2, 4})
 			config.Index, config.Members[2].ReplicaId, config.NextReplicaId = config.Index+1, 4, 5
 			f.observeConfig(f.groups[former.GroupId], config)
@@ -42,11 +42,12 @@ func TestStoppedStoreIsNotDecommissionedWhileItMayHoldALastCopy(t *testing.T) {
 		for _, history := range []string{"reported", "marked as lost", "unknown to the meta leader"} {
 			t.Run(copyName+"/"+history, func(t *testing.T) {
 				f, former := newReplacementFixture(t)
+				f.reportReplicas(4)
 				if history == "marked as lost" {
 					f.SuspectStores([]uint64{3})
 					f.editStore(f.stores[3], func(record *metapb.Store) { record.State = api.NodeState_NODE_STATE_LOST })
 				}
-				groupID := dropReplica(f, former)
+				groupID := dropReplica(t, f, former)
 				if history == "unknown to the meta leader" {
 					f.dirtyGroups[groupID] = f.groups[groupID]
 					for _, mutation := range f.takeMutations() {
