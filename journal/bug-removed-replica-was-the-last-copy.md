@@ -10,6 +10,6 @@ found no group in 1 of 16 runs. With the meta group alive, the copy was destroye
 With that leader as the only other survivor, 3 of 3 runs lost the copy before the fix, and 0 of 3 after it.
 
 **Fix.** The removal waits for a report of the group's live leader since the node's return. Liveness alone lags by 4 s.
-Until then the replica is a source for `recover group`, and a decommissioning of its running node waits.
+Until then the replica is a source for `recover group`, and a decommissioning of its node [waits](bug-decommissioned-holder-of-retired-replica.md).
 
 **Tests.** `control.TestRemovedReplicaStaysUntilItsGroupHasALeader`.
