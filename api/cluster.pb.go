@@ -2353,7 +2353,8 @@ type RecoverGroupResponse struct {
 	// The lost entries whose effect no surviving state has. They may have been commands.
 	LostEntryCount uint64 `protobuf:"varint,9,opt,name=lost_entry_count,json=lostEntryCount,proto3" json:"lost_entry_count,omitempty"`
 	// Spans the kept entries that a leader may have overwritten, because no intact term list covers
-	// them. It is empty if they hold only commands, and absent if there are none.
+	// them. It is empty if they hold only commands, and absent if there are none. If the log is that of an
+	// earlier, replaced group, it also spans the records whose offsets a successor may have used again.
 	UnverifiedOffsets *OffsetRange `protobuf:"bytes,10,opt,name=unverified_offsets,json=unverifiedOffsets,proto3" json:"unverified_offsets,omitempty"`
 	// The key records that have neither an intact copy nor an entry, and are not known to have expired. An imported file has several.
 	MissingKeyCount uint64 `protobuf:"varint,11,opt,name=missing_key_count,json=missingKeyCount,proto3" json:"missing_key_count,omitempty"`
