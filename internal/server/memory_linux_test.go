@@ -50,6 +50,9 @@ type budgetCluster struct {
 }
 
 func startBudgetCluster(t *testing.T, binary string) *budgetCluster {
+	if isRaceBuild {
+		t.Skip("runs without -race: the nodes are never instrumented, and instrumented clients fall below the rates at which a node evicts them")
+	}
 	c := &budgetCluster{testCaller: testCaller{t: t}}
 	c.Cluster = devtest.StartCluster(t, devcluster.Config{Binary: binary, ExtraArgs: []string{"--memory", strconv.Itoa(memory.MinBudgetBytes)}})
 	c.leader, _ = c.createGroup(c.Addresses()[0], "g")
