@@ -35,3 +35,25 @@ func TestImportRemainingKeepsInputFiles(t *testing.T) {
 	f.requireImport("in/q --remaining="+inputPath, "B")
 	f.run("import", "--manifest", inputPath)
 }
+
+func TestImportRemainingKeepsInputsOfOtherShardsAndIsNeverImported(t *testing.T) {
+	t.Parallel()
+	sh, _ := startCluster(t, devcluster.Config{})
+	f := newImportFixture(t, sh, 10)
+	f.writeFiles("a=A", "b=B")
+	getPath := func(name string) string { return filepath.Join(f.root, name) }
+	// The group r4 belongs to shard 0/2, and r1 to shard 1/2.
+	require.NoError(t, os.WriteFile(getPath("night.txt"), []byte("r4 a\nr1 b\nr1 late\n"), 0o600))
+	shardArgs := []string{"import", "--create", "--manifest", getPath("night.txt"), "--job-id", "job", "--shard", "0/2", "--remaining"}
+	for name, causePattern := range map[string]string{"night.txt": `rows of other shards`, "b": `is the input file`} {
+		expected := readFile(t, getPath(name))
+		f.requireFailure(causePattern, append(shardArgs, getPath(name))...)
+		require.Equal(t, expected, readFile(t, getPath(name)))
+	}
+	f.requireFailure(`is the input file`, append(shardArgs, getPath("late"))...)
+	require.NoFileExists(t, getPath("late"))
+
+	require.NoError(t, os.Symlink(getPath("absent"), getPath("link")))
+	f.requireFailure(`is the file of --remaining`, f.buildArgs("link --remaining="+getPath("absent"))...)
+	f.requireLog("")
+}

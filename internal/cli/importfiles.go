@@ -102,6 +102,8 @@ func (l *fileLister) addEntry(ctx context.Context, entry importEntry) {
 		info, err = os.Stat(entry.path)
 	}
 	switch isDirectory := info != nil && info.IsDir() || isURL && s3source.IsPrefix(entry.path); {
+	case os.SameFile(info, l.excludedFile):
+		l.addFile(entry, nil, fmt.Errorf("%s is the file of --remaining", entry.path))
 	case !isDirectory:
 		l.addFile(entry, info, err)
 	case entry.id != "" || entry.sizeBytes != nil || entry.sha256 != nil:

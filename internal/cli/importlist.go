@@ -19,6 +19,8 @@ import (
 type importListFlags struct {
 	manifestPath, jobID string
 	shard               shardValue
+	// otherShardEntries holds the entries that loadEntries has left out.
+	otherShardEntries []importEntry
 }
 
 func (f *importListFlags) addFlags(flags *pflag.FlagSet) {
@@ -42,6 +44,7 @@ func (f *importListFlags) loadEntries(args []string, report io.Writer) ([]import
 	case f.shard.count > 0 && f.jobID == "" && len(list.entries) > 0:
 		return nil, errors.New("--shard needs --job-id, with the same value for all shards")
 	}
+	f.otherShardEntries = slices.DeleteFunc(slices.Clone(list.entries), func(entry importEntry) bool { return f.shard.ownsGroup(entry.group) })
 	return slices.DeleteFunc(list.entries, func(entry importEntry) bool { return !f.shard.ownsGroup(entry.group) }), api.ValidateJobID(f.jobID)
 }
 

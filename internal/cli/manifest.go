@@ -66,14 +66,20 @@ func loadManifest(path string) (*manifest, error) {
 	return parseManifest(file, path)
 }
 
+// decodeManifest reads UTF-8, or UTF-16 with a byte order mark, and drops that mark.
+func decodeManifest(input io.Reader) (string, error) {
+	content, err := io.ReadAll(transform.NewReader(input, textunicode.BOMOverride(transform.Nop)))
+	return string(content), err
+}
+
 // parseManifest parses CSV with a header, or else lines of "GROUP[@EPOCH] PATH".
 func parseManifest(input io.Reader, manifestPath string) (*manifest, error) {
-	content, err := io.ReadAll(transform.NewReader(input, textunicode.BOMOverride(transform.Nop)))
+	content, err := decodeManifest(input)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", manifestPath, err)
 	}
 	// A pipe may yield the file that this process has just marked.
-	m, text := &manifest{path: manifestPath}, strings.Replace(string(content), outdatedMarker, "", 1)
+	m, text := &manifest{path: manifestPath}, strings.Replace(content, outdatedMarker, "", 1)
 	if outdatedPattern.MatchString(text) {
 		return nil, fmt.Errorf("manifest %s is outdated: an import with this --remaining ended before it had read its list; run that import again, "+
 			"or delete the lines OUTDATED to import what the run before it left", manifestPath)

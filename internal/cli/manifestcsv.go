@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/csv"
@@ -290,8 +291,15 @@ func markOutdated(path string) error {
 	} else if err != nil {
 		return err
 	}
+	text, err := decodeManifest(bytes.NewReader(content))
+	if err != nil {
+		return err
+	}
+	if text != string(content) {
+		text = "\ufeff" + text // Spreadsheets need the byte order mark to recognize UTF-8.
+	}
 	return localfile.WriteDurably(path, func(output io.Writer) error {
-		_, err := io.WriteString(output, strings.TrimSuffix(string(content), "\n")+"\n"+outdatedMarker)
+		_, err := io.WriteString(output, strings.TrimSuffix(text, "\n")+"\n"+outdatedMarker)
 		return err
 	})
 }
