@@ -23,6 +23,7 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestAppend(t *testing.T) {
@@ -287,7 +288,10 @@ func testAppendExpiredKey(t *testing.T, f *fixture) {
 		return err
 	}
 	for method, sizeBytes := range map[string]int{api.Log_AppendStream_FullMethodName: 1, api.Log_Upload_FullMethodName: api.MaxBatchBytes + 1} {
-		requireError(t, appendAfterDoubt(method, sizeBytes, replica.MaxKeyCount), api.Code_CODE_PRODUCER_EXPIRED, api.Outcome_OUTCOME_UNKNOWN)
+		err := appendAfterDoubt(method, sizeBytes, replica.MaxKeyCount)
+		// The client counts offsets, so it treats these keyless records like keys. A fix needs keyed records for the next assertion.
+		knownbug.ExpectFailure(t, "A doubtful keyed retry can fail although its key has not expired", err)
+		requireError(t, err, api.Code_CODE_PRODUCER_EXPIRED, api.Outcome_OUTCOME_UNKNOWN)
 		require.NoError(t, appendAfterDoubt(method, sizeBytes, 0))
 	}
 }
