@@ -88,7 +88,10 @@ func TestCreationWaitsForUnknownNodes(t *testing.T) {
 		for storeID := range uint64(3) {
 			controller.AddFounderAddress(storeID+1, fmt.Sprint("node", storeID))
 		}
-		controller.Plan(startTime.Add(3 * time.Second))
+		// A longer step would be a pause of the leader, which extends the wait for reports.
+		for elapsed := time.Second; elapsed <= 3*time.Second; elapsed += time.Second {
+			controller.Plan(startTime.Add(elapsed))
+		}
 		l := &leader{service: s, ctx: t.Context(), controller: controller, roundDone: make(chan struct{})}
 		route, result := &api.Route{Group: "g"}, make(chan error, 1)
 		go func() { result <- l.createChunk(t.Context(), []*api.Route{route}, 3) }()
@@ -96,10 +99,7 @@ func TestCreationWaitsForUnknownNodes(t *testing.T) {
 		require.Nil(t, route.Error)
 
 		l.inspect(func(c *control.Controller) {
-			// A single step would be a pause of the leader, which proves no silence.
-			for elapsed := 4 * time.Second; elapsed <= 10*time.Second; elapsed += time.Second {
-				c.Plan(startTime.Add(elapsed))
-			}
+			c.Plan(startTime.Add(4 * time.Second))
 			l.committedRound = 1
 			close(l.roundDone)
 		})
