@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -83,7 +84,7 @@ func countProblems(verdict health.Verdict, problems ...pb.Problem) (count int) {
 	return count
 }
 
-// CheckSafeToStop reports whether every group keeps a majority of healthy voters without the node.
+// CheckSafeToStop reports whether every group keeps a majority of healthy voters that reach each other without the node.
 func (s *Service) CheckSafeToStop(ctx context.Context, request *api.CheckSafeToStopRequest) (*api.CheckSafeToStopResponse, error) {
 	return runOnLeader(ctx, s, request, (*leader).checkSafeToStop, api.ClusterClient.CheckSafeToStop)
 }
@@ -123,13 +124,15 @@ func (l *leader) checkSafeToStop(ctx context.Context, request *api.CheckSafeToSt
 		return &api.CheckSafeToStopResponse{Reason: "not known yet: the node has not reported its replicas to the meta leader"}, nil
 	}
 	verdicts := l.queryHealth(ctx, query)
-	maps.DeleteFunc(verdicts, func(_ uint64, verdict health.Verdict) bool { return isSafe(verdict) })
-	if len(verdicts) == 0 {
-		return &api.CheckSafeToStopResponse{Safe: true}, ctx.Err()
+	sorted := slices.SortedFunc(maps.Values(verdicts), func(x, y health.Verdict) int { return cmp.Compare(x.Config.GroupId, y.Config.GroupId) })
+	dependent := slices.DeleteFunc(slices.Clone(sorted), isSafe)
+	if len(dependent) == 0 {
+		reason := l.service.describeDisconnectedGroups(ctx, sorted, stoppedID, query.addresses)
+		return &api.CheckSafeToStopResponse{Safe: reason == "", Reason: reason}, ctx.Err()
 	}
-	first := verdicts[slices.Min(slices.Collect(maps.Keys(verdicts)))]
+	first := dependent[0]
 	reason := fmt.Sprintf("%d groups depend on this node; group %q would have %d of %d voters healthy",
-		len(verdicts), first.Config.Name, first.CountHealthyWithout(stoppedID), first.VoterCount)
+		len(dependent), first.Config.Name, first.CountHealthyWithout(stoppedID), first.VoterCount)
 	l.inspect(func(c *control.Controller) {
 		if causes := first.Describe(c.GetAddress); causes != "" {
 			reason += ": " + causes

@@ -98,14 +98,18 @@ func (v Verdict) CountHealthy() int {
 	return v.VoterCount - len(v.Problems)
 }
 
-// CountHealthyWithout returns the number of healthy voters on other stores than storeID.
-func (v Verdict) CountHealthyWithout(storeID uint64) int {
-	member := v.Config.FindStore(storeID)
-	if v.HasLeader && member != nil && !member.Learner && FindProblem(v.Problems, storeID) == pb.Problem_PROBLEM_NONE {
-		return v.CountHealthy() - 1
+// ListHealthyWithout returns the stores of the healthy voters other than storeID.
+func (v Verdict) ListHealthyWithout(storeID uint64) (storeIDs []uint64) {
+	for _, member := range v.Config.Members {
+		if v.HasLeader && member.StoreId != storeID && !member.Learner && FindProblem(v.Problems, member.StoreId) == pb.Problem_PROBLEM_NONE {
+			storeIDs = append(storeIDs, member.StoreId)
+		}
 	}
-	return v.CountHealthy()
+	return storeIDs
 }
+
+// CountHealthyWithout returns the number of healthy voters on other stores than storeID.
+func (v Verdict) CountHealthyWithout(storeID uint64) int { return len(v.ListHealthyWithout(storeID)) }
 
 // IsHealthy reports whether the group has enough voters, and all of them are healthy.
 func (v Verdict) IsHealthy() bool { return len(v.Problems) == 0 && !v.IsUnderReplicated() }

@@ -1,0 +1,118 @@
+package placement
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
+)
+
+// mockVoters serves the stores 1 to voterCount, which are healthy voters of the meta group. Store 1 leads it.
+type mockVoters struct {
+	metapb.UnimplementedPeerServer
+	voterCount uint64
+	// cutLinks holds pairs of source and target. They work again after outage, unless that is 0.
+	cutLinks [][2]uint64
+	outage   time.Duration
+	// release3IDs holds the stores that do not implement CountReachableStores.
+	release3IDs []uint64
+	config      *pb.Descriptor
+	startTime   time.Time
+}
+
+func (m *mockVoters) ListReplicas(_ context.Context, request *metapb.ListReplicasRequest) (*metapb.ListReplicasResponse, error) {
+	replica := &pb.ReplicaSummary{Group: m.config, ReplicaId: m.config.FindStore(request.Recipient.StoreId).ReplicaId, LeaderStoreId: 1}
+	return &metapb.ListReplicasResponse{Replicas: []*pb.ReplicaSummary{replica}}, nil
+}
+
+func (m *mockVoters) CountReachableStores(ctx context.Context, request *metapb.CountReachableStoresRequest) (*metapb.CountReachableStoresResponse, error) {
+	if slices.Contains(m.release3IDs, request.Recipient.StoreId) {
+		return m.UnimplementedPeerServer.CountReachableStores(ctx, request)
+	}
+	reachedIDs := slices.DeleteFunc(request.StoreIds, func(storeID uint64) bool {
+		return slices.Contains(m.cutLinks, [2]uint64{request.Recipient.StoreId, storeID}) && (m.outage == 0 || time.Since(m.startTime) < m.outage)
+	})
+	return &metapb.CountReachableStoresResponse{StoreCount: uint32(len(reachedIDs))}, nil
+}
+
+// checkLeaderIsSafeToStop returns the answer for store 1, on a simulated clock.
+func (m *mockVoters) checkLeaderIsSafeToStop(t *testing.T) (response *api.CheckSafeToStopResponse) {
+	synctest.Test(t, func(t *testing.T) {
+		var storeIDs []uint64
+		for index := range m.voterCount {
+			storeIDs = append(storeIDs, index+1)
+		}
+		m.config, m.startTime = catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, storeIDs), time.Now()
+		listener, server := bufconn.Listen(64<<10), grpc.NewServer()
+		metapb.RegisterPeerServer(server, m)
+		go func() { _ = server.Serve(listener) }()
+		defer server.Stop()
+		s := &Service{node: leadingNode{mockNode{}}, catalog: catalog.New(), connections: newConnectionPool([]grpc.DialOption{
+			grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }),
+		})}
+		defer s.connections.close()
+		controller := control.New(s.catalog, m.config, time.Minute, m.startTime)
+		for _, storeID := range storeIDs {
+			controller.AddFounderAddress(storeID, fmt.Sprint("node", storeID))
+			controller.EndReportWait(storeID)
+		}
+		controller.Plan(m.startTime.Add(3 * time.Second))
+		l := &leader{service: s, ctx: t.Context(), controller: controller, roundDone: make(chan struct{})}
+		var err error
+		response, err = l.checkSafeToStop(t.Context(), &api.CheckSafeToStopRequest{Address: "node1"})
+		require.NoError(t, err)
+	})
+	return response
+}
+
+func TestSafeToStopNeedsAConnectedMajority(t *testing.T) {
+	type links = [][2]uint64
+	for name, c := range map[string]struct {
+		voters *mockVoters
+		// expectedCause is empty if the node is safe to stop.
+		expectedCause string
+	}{
+		"no cut link":                  {&mockVoters{voterCount: 3}, ""},
+		"cut link":                     {&mockVoters{voterCount: 3, cutLinks: links{{2, 3}, {3, 2}}}, "node2 cannot reach node3"},
+		"one direction":                {&mockVoters{voterCount: 3, cutLinks: links{{3, 2}}}, "node3 cannot reach node2"},
+		"short outage":                 {&mockVoters{voterCount: 3, cutLinks: links{{2, 3}}, outage: 3 * time.Second}, ""},
+		"link to the stopped node":     {&mockVoters{voterCount: 3, cutLinks: links{{2, 1}}}, ""},
+		"one isolated voter of five":   {&mockVoters{voterCount: 5, cutLinks: links{{2, 3}, {2, 4}, {2, 5}}}, ""},
+		"two pairs of five":            {&mockVoters{voterCount: 5, cutLinks: links{{2, 4}, {2, 5}, {3, 4}, {3, 5}}}, "node2 cannot reach node4"},
+		"star of five":                 {&mockVoters{voterCount: 5, cutLinks: links{{3, 4}, {3, 5}, {4, 5}}}, "node3 cannot reach node4"},
+		"previous release":             {&mockVoters{voterCount: 3, release3IDs: []uint64{2, 3}}, ""},
+		"cut link to previous release": {&mockVoters{voterCount: 3, cutLinks: links{{2, 3}, {3, 2}}, release3IDs: []uint64{2}}, "node3 cannot reach node2"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			response := c.voters.checkLeaderIsSafeToStop(t)
+			require.Equal(t, c.expectedCause == "", response.Safe, response.Reason)
+			require.Contains(t, response.Reason, c.expectedCause)
+		})
+	}
+}
+
+func TestSafeToStopSeesACutLinkBetweenNodesOfThePreviousRelease(t *testing.T) {
+	voters := &mockVoters{voterCount: 3, cutLinks: [][2]uint64{{2, 3}, {3, 2}}, release3IDs: []uint64{2, 3}}
+	var violation error
+	if voters.checkLeaderIsSafeToStop(t).Safe {
+		violation = errors.New("node1 is safe to stop, although node2 and node3 cannot reach each other")
+	}
+	knownbug.ExpectFailure(t, "`safe-to-stop` misses a cut link between two nodes of release 9e0eb49", violation)
+}
