@@ -1,6 +1,27 @@
-# A decommissioning can stall beside another one, or be refused although it fits (open)
+# A decommissioning stalled beside another one, or was refused although it fitted
 
-- **Found by** an independent model tester of placement fixes.
-- **Showed** on real processes: A decommissioning can stall beside another one, or be refused although it fits. Decommission one node at a time, or add space.
-- **Cause, from reading:** `checkRoomWithout` ignores other leaving nodes' unassigned replicas, and prefers the zone spread to a fit.
-- **Fix and test:** none yet.
+An independent model tester of placement fixes found the first two bugs on real processes. The tests are in `internal/placement/control/decommission_test.go`.
+
+## Two decommissionings were accepted for the same space
+
+- **Showed:** both commands succeeded, and one node never finished. The requests arrived during one commit of the meta group, or the first waited for a restarting node of its zone.
+- **Cause:** the check counted only the room that targets had reserved, and the first decommissioning had changed no target yet.
+- **Fix:** the check and the plan pack the replicas of all decommissioning nodes together. Replicas that no longer fit anyway are left out, so a stalled decommissioning blocks no other.
+- **Tests:** `TestDecommissioningCountsAnotherOneBeforeItsSweep`, `TestDecommissioningCountsAnotherOneThatWaitsForItsZone` and `TestTwoDecommissioningsEndWithTheLeastAcceptedSpace`.
+
+## The zone preference caused a refusal
+
+- **Showed:** a group of 3 replicas was assigned to the only node that could take the replica of a group of 5, so the request was refused.
+- **Cause:** the packing tried one order, the largest first.
+- **Fix:** up to three more attempts start with the replicas that did not fit. An attempt without the zone preference would have lowered the spread of groups that can keep it.
+- **Cost:** the displaced group can lose zone spread, as it does when its zone has no room at all.
+- **Test:** `TestZonePreferenceLeavesAGroupItsOnlyReceiver`.
+- **Open:** this is bin packing, and the attempts are a heuristic. Replicas of 300, 300, 200, 200 and 200 MiB are refused for two nodes with room for 610 MiB each. An exact search takes
+  exponential time under the controller's lock, and was not tried. `TestDecommissioningWithOneFittingAssignmentIsAccepted` is expected to fail.
+
+## A sweep missed a copy that had just finished
+
+- **Found by** a model developer, in 1 of 1,000 seeds of the simulation of two decommissionings. It was not seen on real processes.
+- **Cause:** between a promotion and the group's next step, the copy counted neither as planned nor as unreported. A sweep then gave its room to another group, and a waiting one no longer fitted.
+- **Fix:** the sweep first counts finished copies as unreported.
+- **Test:** `TestSweepCountsACopyThatHasJustFinished`.

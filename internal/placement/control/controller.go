@@ -231,13 +231,10 @@ func (c *Controller) sweep() {
 	c.predecessors.releasePredecessors(&c.storeTable)
 	c.sweepOrder = slices.DeleteFunc(c.sweepOrder, func(g *group) bool { return g.isDeleted })
 	for _, g := range c.sweepOrder {
+		g.releaseFinishedCopy()
 		g.addPlannedBytes()
 	}
-	for _, s := range c.stores {
-		if s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONING {
-			c.planDecommissioning(s)
-		}
-	}
+	c.planDecommissionings()
 	for _, g := range c.sweepOrder {
 		c.completeTarget(g)
 		c.repairTarget(g)

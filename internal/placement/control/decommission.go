@@ -11,40 +11,85 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 )
 
-// packedReplica assigns a leaving store's replica of group to receiverID. formerTarget includes the leaving store.
+// maxPackingAttempts limits the orders that packReplicas tries.
+const maxPackingAttempts = 4
+
+// packedReplica assigns the replica of group on leaving to receiverID. formerTarget includes leaving.
 type packedReplica struct {
 	group        *group
+	leaving      *store
 	formerTarget []uint64
 	receiverID   uint64
 }
 
-// packReplicas assigns the replicas of leaving to live stores, the largest first. If one does not fit, it returns only that group.
-func (c *Controller) packReplicas(leaving *store) (replicas []packedReplica, oversized *group) {
-	groups := slices.DeleteFunc(slices.Clone(c.sweepOrder), func(g *group) bool {
-		return g.isDeleted || g.id == catalog.MetaGroupID || !slices.Contains(g.getTargetStores(), leaving)
-	})
-	slices.SortFunc(groups, func(x, y *group) int { return cmp.Or(cmp.Compare(y.sizeBytes, x.sizeBytes), cmp.Compare(x.id, y.id)) })
-	addedBytes := map[*store]uint64{}
-	for _, g := range groups {
-		receiver, hasCandidate := c.chooseReceiver(g, leaving, addedBytes)
-		if receiver != nil {
-			addedBytes[receiver] += g.sizeBytes
-			replicas = append(replicas, packedReplica{g, g.target, receiver.record.Id})
-		} else if hasCandidate {
-			return nil, g
+// listLeavingReplicas returns the replicas that the targets still assign to leaving.
+func (c *Controller) listLeavingReplicas(leaving *store) (replicas []packedReplica) {
+	for _, g := range c.sweepOrder {
+		if !g.isDeleted && g.id != catalog.MetaGroupID && slices.Contains(g.getTargetStores(), leaving) {
+			replicas = append(replicas, packedReplica{group: g, leaving: leaving, formerTarget: g.target})
 		}
 	}
-	return replicas, nil
+	return replicas
 }
 
-// chooseReceiver returns the store with room for g that lowers its zone spread least, and among those the
-// emptiest after addedBytes, or nil. hasCandidate is false if all live stores in service are in the target.
-func (c *Controller) chooseReceiver(g *group, leaving *store, addedBytes map[*store]uint64) (receiver *store, hasCandidate bool) {
-	keptIDs := slices.DeleteFunc(slices.Clone(g.target), func(storeID uint64) bool { return storeID == leaving.record.Id })
-	zoneVoterCount := c.countVotersInZone(keptIDs, leaving.record.Id)
+// packAcceptedReplicas assigns those replicas of all decommissioning stores that fit and are not in plannedBytes yet.
+func (c *Controller) packAcceptedReplicas() []packedReplica {
+	var replicas []packedReplica
+	for _, s := range c.stores {
+		if s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONING {
+			replicas = append(replicas, c.listLeavingReplicas(s)...)
+		}
+	}
+	packed, _ := c.packReplicas(replicas, nil)
+	return packed
+}
+
+// packReplicas assigns replicas to live stores other than excluded, the largest first. Another replica may take the only
+// receiver of an oversized one, so each further attempt starts with those. If all attempts fail, it returns the first.
+func (c *Controller) packReplicas(replicas []packedReplica, excluded *store) (packed, oversized []packedReplica) {
+	slices.SortFunc(replicas, func(x, y packedReplica) int {
+		return cmp.Or(cmp.Compare(y.group.sizeBytes, x.group.sizeBytes), cmp.Compare(x.group.id, y.group.id), cmp.Compare(x.leaving.record.Id, y.leaving.record.Id))
+	})
+	packed, oversized = c.packInOrder(replicas, excluded)
+	lastPacked, lastOversized := packed, oversized
+	for attempt := 1; attempt < maxPackingAttempts && len(lastPacked) > 0 && len(lastOversized) > 0; attempt++ {
+		if lastPacked, lastOversized = c.packInOrder(slices.Concat(lastOversized, lastPacked), excluded); len(lastOversized) == 0 {
+			return lastPacked, nil
+		}
+	}
+	return packed, oversized
+}
+
+// packInOrder is one attempt of packReplicas. It omits the replicas without a candidate.
+func (c *Controller) packInOrder(replicas []packedReplica, excluded *store) (packed, oversized []packedReplica) {
+	addedBytes, targets := map[*store]uint64{}, map[*group][]uint64{}
+	for _, replica := range replicas {
+		g, leavingID := replica.group, replica.leaving.record.Id
+		if targets[g] == nil {
+			targets[g] = slices.Clone(g.target)
+		}
+		receiver, hasCandidate := c.chooseReceiver(replica, targets[g], excluded, addedBytes)
+		if receiver != nil {
+			addedBytes[receiver] += g.sizeBytes
+			replica.receiverID = receiver.record.Id
+			targets[g][slices.Index(targets[g], leavingID)] = replica.receiverID
+			packed = append(packed, replica)
+		} else if hasCandidate {
+			oversized = append(oversized, replica)
+		}
+	}
+	return packed, oversized
+}
+
+// chooseReceiver returns the store with room for replica that lowers the zone spread of target least, and among those the
+// emptiest after addedBytes, or nil. hasCandidate is false if all live stores in service are in target or excluded.
+func (c *Controller) chooseReceiver(replica packedReplica, target []uint64, excluded *store, addedBytes map[*store]uint64) (receiver *store, hasCandidate bool) {
+	g, leavingID := replica.group, replica.leaving.record.Id
+	keptIDs := slices.DeleteFunc(slices.Clone(target), func(storeID uint64) bool { return storeID == leavingID })
+	zoneVoterCount := c.countVotersInZone(keptIDs, leavingID)
 	var bestRank [3]int64
 	for storeID, s := range c.stores {
-		if !s.live || !s.isInService() || slices.Contains(g.target, storeID) {
+		if !s.live || !s.isInService() || s == excluded || slices.Contains(target, storeID) {
 			continue
 		}
 		hasCandidate = true
@@ -60,9 +105,11 @@ func (c *Controller) chooseReceiver(g *group, leaving *store, addedBytes map[*st
 	return receiver, hasCandidate
 }
 
-// checkRoomWithout refuses to decommission leaving if its replicas do not fit on the other live stores.
+// checkRoomWithout refuses to decommission leaving if its replicas do not fit on the other live stores,
+// together with those of the accepted decommissionings.
 func (c *Controller) checkRoomWithout(leaving *store) error {
-	if _, g := c.packReplicas(leaving); g != nil {
+	if _, oversized := c.packReplicas(append(c.packAcceptedReplicas(), c.listLeavingReplicas(leaving)...), leaving); len(oversized) > 0 {
+		g := oversized[0].group
 		return cmp.Or(c.checkAllLivenessKnown(), error(api.Refusedf(api.Code_CODE_CONFLICT,
 			"cannot decommission node %s: no other node has room left for the %d bytes of group %q; free space or add a node first",
 			leaving.record.Address, g.sizeBytes, g.config.Name)))
@@ -70,21 +117,27 @@ func (c *Controller) checkRoomWithout(leaving *store) error {
 	return nil
 }
 
-// planDecommissioning replaces leaving in all targets at once, if its replicas fit. The catalog
-// stores the targets, so their room stays reserved under the next meta leader.
-func (c *Controller) planDecommissioning(leaving *store) {
-	replicas, _ := c.packReplicas(leaving)
+// planDecommissionings replaces the decommissioning stores in all targets at once, as far as their replicas fit.
+// The catalog stores the targets, so their room stays reserved under the next meta leader.
+func (c *Controller) planDecommissionings() {
+	replicas := c.packAcceptedReplicas()
 	for _, replica := range replicas {
 		c.repairTarget(replica.group)
 	}
-	if len(replicas) == 0 || c.checkRoomWithout(leaving) == nil {
+	remaining := slices.DeleteFunc(slices.Clone(replicas), func(replica packedReplica) bool {
+		return !slices.Contains(replica.group.getTargetStores(), replica.leaving)
+	})
+	if _, oversized := c.packReplicas(remaining, nil); len(oversized) == 0 {
 		return
 	}
 	for _, replica := range replicas {
-		target := c.allocator.ReplaceExcluding(replica.formerTarget, leaving.record.Id, func(storeID uint64) bool { return storeID != replica.receiverID })
-		if target == nil {
-			target = replica.formerTarget // The group waits for a store that would keep its zone spread.
+		c.setTarget(replica.group, replica.formerTarget)
+	}
+	for _, replica := range replicas {
+		isOtherStore := func(storeID uint64) bool { return storeID != replica.receiverID }
+		// Without a target, the group waits for a store that would keep its zone spread.
+		if target := c.allocator.ReplaceExcluding(replica.group.target, replica.leaving.record.Id, isOtherStore); target != nil {
+			c.setTarget(replica.group, target)
 		}
-		c.setTarget(replica.group, target)
 	}
 }

@@ -9,8 +9,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
+
+// growUntilAccepted enlarges receivers in steps of 1% until the decommissioning of leaving is accepted.
+func (s *simulation) growUntilAccepted(leaving *simulatedNode, receivers []*simulatedNode) {
+	for {
+		err := s.setState(leaving, api.NodeState_NODE_STATE_DECOMMISSIONING)
+		if err == nil {
+			return
+		}
+		require.ErrorContains(s.t, err, "no other node has room")
+		for _, node := range receivers {
+			node.capacityBytes += node.capacityBytes / 100
+			s.report(node)
+		}
+	}
+}
 
 // The new nodes grow until the decommissioning is accepted, so it barely fits.
 func TestDecommissioningEndsWithTheLeastAcceptedSpace(t *testing.T) {
@@ -31,17 +47,7 @@ func TestDecommissioningEndsWithTheLeastAcceptedSpace(t *testing.T) {
 		}
 		s.run(2 * time.Second)
 		leaving := s.nodes[2]
-		for {
-			err := s.setState(leaving, api.NodeState_NODE_STATE_DECOMMISSIONING)
-			if err == nil {
-				break
-			}
-			require.ErrorContains(t, err, "no other node has room")
-			for _, node := range s.nodes[3:] {
-				node.capacityBytes += node.capacityBytes / 100
-				s.report(node)
-			}
-		}
+		s.growUntilAccepted(leaving, s.nodes[3:])
 		if s.step(); seed%2 == 0 {
 			s.restartController()
 		}
@@ -63,6 +69,138 @@ func TestDecommissioningThatBarelyFitsKeepsTheZoneSpread(t *testing.T) {
 	require.NoError(t, s.setState(s.nodes[2], api.NodeState_NODE_STATE_DECOMMISSIONING))
 	s.runSpread(2 * time.Minute)
 	require.Empty(t, s.nodes[2].listUserGroups())
+}
+
+// newDecommissioningSimulation returns three large nodes in three zones, which hold groups of sizesMiB.
+func newDecommissioningSimulation(t *testing.T, sizesMiB ...uint64) *simulation {
+	s := newSimulation(t, 1, 3)
+	for index, groupID := range s.createGroups(len(sizesMiB)) {
+		s.growGroup(groupID, sizesMiB[index]<<20)
+	}
+	s.run(2 * time.Second)
+	return s
+}
+
+// addReceiver adds a node that can take replicas of roomMiB.
+func (s *simulation) addReceiver(zone string, roomMiB uint64) *simulatedNode {
+	const unitMiB = 16
+	added := s.addNodeOfSize(roomMiB + 5*unitMiB)
+	added.status.Zone, added.status.DiskReservedBytes = zone, 4*unitMiB<<20
+	return added
+}
+
+func (s *simulation) requireDecommissioned(nodes ...*simulatedNode) {
+	s.t.Helper()
+	s.run(time.Minute)
+	for _, node := range nodes {
+		require.Equal(s.t, api.NodeState_NODE_STATE_DECOMMISSIONED, s.catalog.Stores[node.status.StoreId].State, node.status.Address)
+	}
+}
+
+func TestDecommissioningCountsAnotherOneBeforeItsSweep(t *testing.T) {
+	t.Parallel()
+	s := newDecommissioningSimulation(t, 200, 200, 200, 200)
+	s.addReceiver("1", 500)
+	s.addReceiver("2", 500)
+	s.run(2 * time.Second)
+	require.NoError(t, s.setState(s.nodes[1], api.NodeState_NODE_STATE_DECOMMISSIONING))
+	require.ErrorContains(t, s.setState(s.nodes[2], api.NodeState_NODE_STATE_DECOMMISSIONING), "no other node has room")
+	s.requireDecommissioned(s.nodes[1])
+}
+
+func TestDecommissioningCountsAnotherOneThatWaitsForItsZone(t *testing.T) {
+	t.Parallel()
+	s := newDecommissioningSimulation(t, 600)
+	restarted := s.addReceiver("2", 500)
+	s.addReceiver("1", 1000)
+	s.addReceiver("1", 500)
+	s.run(2 * time.Second)
+	s.setUp(restarted, false)
+	s.run(6 * time.Second)
+	require.NoError(t, s.setState(s.nodes[2], api.NodeState_NODE_STATE_DECOMMISSIONING))
+	s.run(2 * time.Second)
+	require.ErrorContains(t, s.setState(s.nodes[1], api.NodeState_NODE_STATE_DECOMMISSIONING), "no other node has room")
+	s.setUp(restarted, true)
+	s.requireDecommissioned(s.nodes[2])
+}
+
+func TestStalledDecommissioningDoesNotBlockAnotherOne(t *testing.T) {
+	t.Parallel()
+	s := newDecommissioningSimulation(t, 400)
+	receiver, empty := s.addReceiver("2", 500), s.addReceiver("0", 100)
+	s.run(2 * time.Second)
+	require.NoError(t, s.setState(s.nodes[2], api.NodeState_NODE_STATE_DECOMMISSIONING))
+	receiver.capacityBytes /= 2
+	s.report(receiver)
+	require.NoError(t, s.setState(empty, api.NodeState_NODE_STATE_DECOMMISSIONING))
+	s.requireDecommissioned(empty)
+	require.NotEmpty(t, s.nodes[2].listUserGroups())
+}
+
+// The new nodes grow until the second decommissioning is accepted, so both barely fit.
+func TestTwoDecommissioningsEndWithTheLeastAcceptedSpace(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		s := newSimulation(t, seed, 3+2*int(seed%2))
+		leaving := s.nodes[1:3]
+		for _, groupID := range s.createGroups(3 + s.random.IntN(8)) {
+			s.growGroup(groupID, (500+s.random.Uint64N(2000))<<20)
+		}
+		var receivers []*simulatedNode
+		for range 3 + s.random.IntN(2) {
+			receivers = append(receivers, s.addReceiver(fmt.Sprint(1+s.random.IntN(3)), 100+s.random.Uint64N(400)))
+		}
+		s.run(2 * time.Second)
+		for _, node := range leaving {
+			s.growUntilAccepted(node, receivers)
+		}
+		s.run(2 * time.Minute)
+		require.Empty(t, append(leaving[0].listUserGroups(), leaving[1].listUserGroups()...), "seed=%d", seed)
+		s.requireConverged()
+	}
+}
+
+func TestZonePreferenceLeavesAGroupItsOnlyReceiver(t *testing.T) {
+	t.Parallel()
+	s := newDecommissioningSimulation(t, 400)
+	s.addReceiver("0", 6000)
+	s.addReceiver("1", 6000)
+	s.run(2 * time.Second)
+	groupID, err := s.controller.CreateGroup("five", 5)
+	require.NoError(t, err)
+	s.run(time.Second)
+	s.growGroup(groupID, 200<<20)
+	s.addReceiver("2", 500)
+	s.run(2 * time.Second)
+	require.NoError(t, s.setState(s.nodes[2], api.NodeState_NODE_STATE_DECOMMISSIONING))
+	s.requireDecommissioned(s.nodes[2])
+	s.requireConverged()
+}
+
+func TestSweepCountsACopyThatHasJustFinished(t *testing.T) {
+	t.Parallel()
+	s := newDecommissioningSimulation(t, 400)
+	receiver := s.addReceiver("2", 500)
+	s.run(2 * time.Second)
+	receiver.capacityBytes = 0 // Its reports keep the disk use from before the copy.
+	require.NoError(t, s.setState(s.nodes[2], api.NodeState_NODE_STATE_DECOMMISSIONING))
+	g, receiving := s.controller.groups[s.nodes[2].listUserGroups()[0]], s.controller.stores[receiver.status.StoreId]
+	for !catalog.IsVoter(g.config, receiver.status.StoreId) {
+		require.Less(t, s.stepCount, 1000, "the copy does not end")
+		s.step()
+	}
+	s.controller.sweep()
+	require.False(t, s.controller.canCopy(g, receiving, receiving.plannedBytes), "the receiver has room for only one copy")
+}
+
+// The replicas fit only as 300+300 and 200+200+200.
+func TestDecommissioningWithOneFittingAssignmentIsAccepted(t *testing.T) {
+	t.Parallel()
+	s := newDecommissioningSimulation(t, 300, 300, 200, 200, 200)
+	s.addReceiver("2", 610)
+	s.addReceiver("2", 610)
+	s.run(2 * time.Second)
+	knownbug.ExpectFailure(t, "A decommissioning can be refused if few assignments of its replicas fit", s.setState(s.nodes[2], api.NodeState_NODE_STATE_DECOMMISSIONING))
 }
 
 // The simulated records are in the main store, whose size raises a node's reserve.

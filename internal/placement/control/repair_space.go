@@ -68,6 +68,13 @@ func (g *group) listCopyTargets() []*store {
 	return slices.DeleteFunc(slices.Clone(g.getTargetStores()), func(s *store) bool { return catalog.IsVoter(g.config, s.record.Id) })
 }
 
+// releaseFinishedCopy moves a promoted learner's copy to unreportedBytes, because plannedBytes no longer includes it.
+func (g *group) releaseFinishedCopy() {
+	if g.copyTarget != nil && catalog.IsVoter(g.config, g.copyTarget.record.Id) {
+		g.releaseCopy()
+	}
+}
+
 func (g *group) addPlannedBytes() {
 	for _, s := range g.listCopyTargets() {
 		s.plannedBytes += g.sizeBytes
