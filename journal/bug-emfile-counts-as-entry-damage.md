@@ -1,6 +1,14 @@
-# A node without free file descriptors reports intact entries as damaged (open)
+# A lack of file descriptors counted as damaged entries
 
-- **Found by** an independent model tester of the core.
-- **Showed** on real processes: A node without free file descriptors reports intact entries as damaged. Raise its limit, above all before `recover group`, which may skip them.
-- **Cause, from reading:** `segmentlog/reader.go` takes a failed open for damage. A fix was begun and not finished.
-- **Fix and test:** none yet.
+**Found by** an independent model tester of the core.
+
+**How it showed.** With `prlimit` on one node of three, `verify` and `status` reported 9 damaged entries, although no byte had changed.
+By reading, `recover group` skipped such entries as lost, and a check also counted intact side files as damaged.
+
+**Cause.** Every error of a segment's open or read counted as damage. Only [tables](bug-descriptor-limit-counts-as-table-damage.md) had the exception.
+
+**Fix.** With `EMFILE`, `ENFILE` or `ENOMEM`, a `DamagedEntryError` is transient. It fails a check, scrub, rewrite, recovery or peer's fetch instead of being skipped,
+and a read without another copy gets `unavailable`. The type stays, because any other error of a worker's read stops the node. The repairer reads such an entry again
+until its replica can continue, and counts it only if it then finds damage, or the group has other damage.
+
+**Tests.** `internal/node/descriptor_limit_test.go`.

@@ -50,6 +50,8 @@ type groupDamage struct {
 	haltedIndex uint64
 	dueTime     time.Time
 	retryDelay  time.Duration
+	// isTransient means that known holds only entries whose reads lacked resources. They are read again, but not counted.
+	isTransient bool
 }
 
 func newEntryDamage(logger *slog.Logger) *entryDamage {
@@ -84,12 +86,35 @@ func (d *entryDamage) addRanges(groupID uint64, ranges []*pb.EntryRange) (isFirs
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	return d.addRangesLocked(groupID, ranges, false)
+}
+
+func (d *entryDamage) addRangesLocked(groupID uint64, ranges []*pb.EntryRange, isTransient bool) (isFirst bool) {
 	group := cmp.Or(d.groups[groupID], &groupDamage{})
+	isFirst = len(group.known) == 0 || group.isTransient
 	if known := mergeRanges(group.known, ranges); countEntries(known) > countEntries(group.known) {
-		d.groups[groupID] = &groupDamage{known: known, reported: mergeRanges(group.reported, ranges)}
+		group = &groupDamage{known: known, reported: mergeRanges(group.reported, ranges)}
+		d.groups[groupID] = group
 		wakeup.Notify(d.signal)
 	}
-	return len(group.known) == 0
+	group.isTransient = isTransient && isFirst
+	return isFirst
+}
+
+// addTransientEntry makes the repairer read the entry until that succeeds, which lets its replica continue.
+func (d *entryDamage) addTransientEntry(groupID, index uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.addRangesLocked(groupID, []*pb.EntryRange{{First: index, Last: index}}, true)
+}
+
+// confirmDamage makes the group's entries count as damaged. It must precede finishAttempt.
+func (d *entryDamage) confirmDamage(groupID uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if group := d.groups[groupID]; group != nil {
+		group.isTransient = false
+	}
 }
 
 // addHaltedEntry makes the group's next attempt ask for a snapshot that covers index.
@@ -142,6 +167,9 @@ func (d *entryDamage) countByGroup() (counts map[uint64]uint64, totalCount uint6
 	defer d.mutex.Unlock()
 	counts = make(map[uint64]uint64, len(d.groups))
 	for groupID, group := range d.groups {
+		if group.isTransient {
+			continue
+		}
 		counts[groupID] = countEntries(group.known)
 		totalCount += counts[groupID]
 	}
@@ -154,6 +182,12 @@ func (d *entryDamage) countByGroup() (counts map[uint64]uint64, totalCount uint6
 }
 
 func (d *entryDamage) reportEntry(damage *logstore.DamagedEntryError) {
+	if damage.IsTransient() {
+		if d.logLimit.Allow() {
+			d.logger.Warn("cannot read an entry", "error", damage)
+		}
+		return
+	}
 	d.reportRanges(damage.GroupID, []*pb.EntryRange{{First: damage.Index, Last: damage.Index}}, "error", damage)
 }
 
@@ -165,6 +199,9 @@ func (d *entryDamage) reportRanges(groupID uint64, ranges []*pb.EntryRange, logA
 
 func (h workerHost) ReportDamagedEntry(damage *logstore.DamagedEntryError) {
 	h.node.damagedEntries.reportEntry(damage)
+	if damage.IsTransient() {
+		h.node.damagedEntries.addTransientEntry(damage.GroupID, damage.Index)
+	}
 }
 
 func (h workerHost) ReportHaltedEntry(groupID, index uint64) {

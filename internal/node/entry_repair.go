@@ -61,7 +61,7 @@ func (r *entryRepairer) repairEntries() (hasDamage bool) {
 			r.workers.getWorker(repair.groupID).post(task{run: func(set *replica.Set) { set.UpdateDamage(repair.groupID, damaged) }})
 		}
 		if remainingCount > 0 && r.ctx.Err() == nil {
-			r.logger.Warn("damaged entries remain after a repair attempt", "entries", remainingCount, "error", err)
+			r.logger.Warn("entries remain unreadable after a repair attempt", "entries", remainingCount, "error", err)
 		}
 	}
 	return !r.damagedEntries.isEmpty()
@@ -142,7 +142,9 @@ func buildQueries(repairs []*groupRepair, storeID uint64) (queries []*pb.EntryQu
 // recheckDamage updates repair.damaged from the store.
 func (r *entryRepairer) recheckDamage(repair *groupRepair) {
 	if damaged, err := r.scrubber.findDamage(repair.groupID, repair.damaged); err == nil {
-		repair.damaged = damaged
+		if repair.damaged = damaged; len(damaged) > 0 {
+			r.damagedEntries.confirmDamage(repair.groupID)
+		}
 	} else {
 		repair.sources = nil // No copy can replace an entry whose index is unreadable.
 	}

@@ -66,6 +66,8 @@ func (s *entrySource) answerQuery(ctx context.Context, query *pb.EntryQuery) (co
 			})
 		})
 		switch damage := logstore.AsDamagedEntry(err); {
+		case damage.IsTransient():
+			return nil, 0, err
 		case damage != nil && query.FromOffset == nil:
 			first, s.costBytes = damage.Index+1, s.costBytes+minEntryCostBytes
 		case damage != nil || errors.Is(err, logstore.ErrEntryMissing):

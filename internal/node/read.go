@@ -73,7 +73,7 @@ func (r *recordReader) readView(ctx context.Context, request readRequest, read f
 			return err
 		}
 	}
-	if logstore.AsDamagedEntry(err) != nil {
+	if damage := logstore.AsDamagedEntry(err); damage != nil && !damage.IsTransient() {
 		return api.Refusedf(api.Code_CODE_DAMAGED, "read group %s on %s: %v", target, r.address, err)
 	}
 	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "read group %s: %v", target, err)
@@ -147,7 +147,7 @@ func (r *recordReader) visitRecords(ctx context.Context, view *replica.View, off
 	switch entries, fetchErr := r.fetchAppliedEntries(ctx, view, offset); {
 	case fetchErr == nil:
 		return visitLoadedRecords(entries, offset, visit)
-	case isStalledReadError(err):
+	case isStalledReadError(err) || logstore.AsDamagedEntry(err).IsTransient():
 		return err
 	default:
 		return fetchErr

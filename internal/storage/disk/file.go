@@ -98,3 +98,8 @@ func IsUnreadable(err error) bool {
 	var errno syscall.Errno
 	return errors.As(err, &errno) && slices.Contains([]syscall.Errno{syscall.EIO, syscall.ENODATA, syscall.EILSEQ, syscall.EBADMSG, corruptStructureErrno}, errno)
 }
+
+// IsResourceExhausted reports whether err is a lack of file descriptors or memory, which is no evidence about a file.
+func IsResourceExhausted(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}

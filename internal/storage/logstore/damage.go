@@ -31,7 +31,7 @@ func AsDamagedEntry(err error) *DamagedEntryError {
 // isSingleEntryDamage reports whether err is a DamagedEntryError that says nothing about the adjacent entries.
 func isSingleEntryDamage(err error) bool {
 	damage := AsDamagedEntry(err)
-	return damage != nil && !damage.IsInIndex
+	return damage != nil && !damage.IsInIndex && !damage.IsTransient()
 }
 
 // Encode returns the entry with its term and totals, for DecodeEntry on another node.

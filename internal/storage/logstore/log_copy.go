@@ -57,7 +57,7 @@ func (s *Store) ReadEntryPage(groupID, afterIndex uint64, response *pb.CopyRespo
 		err := s.visitValues(groupID, afterIndex+1, math.MaxUint64-1, func(index uint64, value []byte) (bool, error) {
 			return page.AddEntry(index, slices.Clone(value)), nil
 		})
-		if damaged := AsDamagedEntry(err); damaged != nil {
+		if damaged := AsDamagedEntry(err); damaged != nil && !damaged.IsTransient() {
 			// Damage to the index can extend beyond the last entry, so it counts towards the page too.
 			if afterIndex = damaged.Index; !page.SkipEntry(afterIndex) {
 				return nil

@@ -62,7 +62,7 @@ func (s *Store) Recount(groupID, fromIndex, throughIndex uint64, checkFile FileC
 	if err == nil && r.followsDamage {
 		err = r.skipDamagedEntries(log.last)
 	}
-	if damage := AsDamagedEntry(err); damage != nil {
+	if damage := AsDamagedEntry(err); damage != nil && !damage.IsTransient() {
 		r.check.DamagedCount++
 		r.report("the index is damaged from entry %d on: %v", r.nextIndex, damage.Cause)
 		return r.check, nil
@@ -128,7 +128,7 @@ func (r *recount) checkPebbleEntries() error {
 		if checkErr == nil {
 			continue
 		}
-		if isResourceExhausted(checkErr) {
+		if disk.IsResourceExhausted(checkErr) {
 			return checkErr
 		}
 		// A compaction may have replaced the table.
@@ -250,7 +250,7 @@ func (r *recount) countReference(reference sidestore.Reference) error {
 		r.size.SideBytes += sizeBytes
 		return nil
 	}
-	if errors.Is(checkErr, context.Canceled) || errors.Is(checkErr, context.DeadlineExceeded) {
+	if errors.Is(checkErr, context.Canceled) || errors.Is(checkErr, context.DeadlineExceeded) || disk.IsResourceExhausted(checkErr) {
 		return checkErr
 	}
 	// A file that cannot be checked is reported as such, not as drift.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -100,7 +99,7 @@ func (s *Store) ScrubIndex(ctx context.Context, pace func(sizeBytes int) error) 
 		if checkErr == nil {
 			continue
 		}
-		if isResourceExhausted(checkErr) {
+		if disk.IsResourceExhausted(checkErr) {
 			return damagedTables, checkErr
 		}
 		// A compaction may have replaced the table.
@@ -113,11 +112,6 @@ func (s *Store) ScrubIndex(ctx context.Context, pace func(sizeBytes int) error) 
 		}
 	}
 	return damagedTables, nil
-}
-
-// isResourceExhausted reports whether err is a lack of file descriptors or memory, which is no evidence about a file.
-func isResourceExhausted(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 // CheckTables is ScrubIndex at the rate that the disk scheduler grants.

@@ -34,7 +34,14 @@ type DamagedEntryError struct {
 	location  location
 }
 
+// IsTransient means that the read lacked file descriptors or memory. The reader
+// must retry or use another copy, and must neither skip the entry nor count it as damaged. e may be nil.
+func (e *DamagedEntryError) IsTransient() bool { return e != nil && disk.IsResourceExhausted(e.Cause) }
+
 func (e *DamagedEntryError) Error() string {
+	if e.IsTransient() {
+		return fmt.Sprintf("read entry %d of group %d: %v", e.Index, e.GroupID, e.Cause)
+	}
 	if e.IsInIndex {
 		return fmt.Sprintf("the index block of entry %d of group %d is damaged: %v", e.Index, e.GroupID, e.Cause)
 	}
@@ -175,6 +182,9 @@ func (r *entryReader) readRange(number uint64, offset, sizeBytes int64) (_ time.
 }
 
 func (r *entryReader) reportDamage(damage *DamagedEntryError) (proceed bool, err error) {
+	if damage.IsTransient() {
+		return false, damage
+	}
 	if r.segment != nil {
 		r.segment.hasDamage.Store(true)
 		if r.readsDevice {

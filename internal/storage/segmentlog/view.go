@@ -25,7 +25,7 @@ func (scope viewScope) canReach(s *segment) bool {
 // View is one group's entries at one moment. No later drop, checkpoint or rewrite
 // affects it, and no segment that it can reach is freed. One goroutine may use it.
 type View struct {
-	// OnDamage, if set, receives each damaged entry that Visit finds. Otherwise the first is Visit's error.
+	// OnDamage, if set, receives each damaged entry that Visit finds. Otherwise the first is Visit's error, as a transient one always is.
 	OnDamage func(*DamagedEntryError) (proceed bool)
 	// ReadsDevice makes Visit bypass the page cache, where an intact page would hide damage (I13).
 	ReadsDevice bool

@@ -30,9 +30,10 @@ type Errno string
 const (
 	ENOSPC Errno = "ENOSPC"
 	EIO    Errno = "EIO"
+	EMFILE Errno = "EMFILE"
 )
 
-var syscallErrors = map[Errno]error{ENOSPC: syscall.ENOSPC, EIO: syscall.EIO}
+var syscallErrors = map[Errno]error{ENOSPC: syscall.ENOSPC, EIO: syscall.EIO, EMFILE: syscall.EMFILE}
 
 // Rule delays, stalls or fails the operations that it matches, in that order.
 type Rule struct {
@@ -68,7 +69,7 @@ func (r Rule) validate() error {
 		return fmt.Errorf("path_pattern %q: %w", r.PathPattern, err)
 	}
 	if r.Error != "" && syscallErrors[r.Error] == nil {
-		return fmt.Errorf("error %q is not %s or %s", r.Error, ENOSPC, EIO)
+		return fmt.Errorf("error %q is not %s, %s or %s", r.Error, ENOSPC, EIO, EMFILE)
 	}
 	if r.SkipCount < 0 || r.Count < 0 || r.Delay < 0 {
 		return fmt.Errorf("skip_count %d, count %d and delay_ns %d must not be negative", r.SkipCount, r.Count, r.Delay)
