@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/dial"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -89,7 +90,12 @@ func (s *server) getScheme() string {
 
 func (s *server) newPeerHTTPTransport() *http.Transport {
 	dialHTTP := func(ctx context.Context, _, address string) (net.Conn, error) {
-		return s.dialNode(ctx, address, protocolHTTP)
+		conn, err := s.dialNode(ctx, address, protocolHTTP)
+		if err == nil {
+			// The link's probes use other connections, so they miss the loss of this one.
+			dial.SetSilenceTimeout(conn, requestTimeout)
+		}
+		return conn, err
 	}
 	return &http.Transport{
 		DialContext: dialHTTP, DialTLSContext: dialHTTP,
