@@ -88,7 +88,7 @@ func TestDamageBehindADescriptorLimitIsRepaired(t *testing.T) {
 		impaired.damageEntries(records[2])
 		impaired.failSegmentsWithEMFILE()
 		index := g.getSummary(impaired).LastIndex
-		workerHost{node: impaired.Node}.ReportDamagedEntry(&logstore.DamagedEntryError{GroupID: g.id, Index: index, Cause: syscall.EMFILE})
+		workerHost{&worker{node: impaired.Node}}.ReportDamagedEntry(&logstore.DamagedEntryError{GroupID: g.id, Index: index, Cause: syscall.EMFILE})
 		c.network.Partition("node0", "node1")
 		c.network.Partition("node0", "node2")
 		c.network.Partition("node1", "node2")
