@@ -184,13 +184,20 @@ func TestDeferredCommandsAboveTheReserveStallNoOtherGroup(t *testing.T) {
 	}, withTinyReserve)
 }
 
-// FUL-4. These entries are larger than the fences of the test above. Each backlog would fit, and their sum exceeds all ballasts.
+// FUL-4. These entries are larger than the fences of the test above. The sum of the backlogs exceeds all ballasts.
 func TestDeferredCursorMovesStallNoOtherGroup(t *testing.T) {
 	t.Parallel()
+	t.Run("each backlog fits", func(t *testing.T) {
+		require.True(t, runTruncationsBesideDeferredCursorMoves(t, 120), "the follower stored no backlog")
+	})
+	t.Run("300 moves", func(t *testing.T) { runTruncationsBesideDeferredCursorMoves(t, 300) })
+}
+
+// runTruncationsBesideDeferredCursorMoves reports whether the follower stored the backlog of any group while it was full.
+func runTruncationsBesideDeferredCursorMoves(t *testing.T, moveCount int) (hasStoredBacklog bool) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		current, groups, follower := c.createGroupWithRecord(100_000), c.createGroups(16), c.nodes[2]
 		defer follower.setFaults(faultfs.Faults{})
-		const moveCount = 120
 		for _, g := range groups {
 			g.appendRecords(repeatRecord(moveCount, 1)...)
 		}
@@ -207,8 +214,13 @@ func TestDeferredCursorMovesStallNoOtherGroup(t *testing.T) {
 		require.Zero(t, follower.writer.GetStallDuration(), "a commit waits for space")
 		require.NoError(t, current.tryTruncation(1))
 		isCaughtUp := func(g testGroup) bool { return g.getSummary(follower).LastIndex == g.getSummary(c.nodes[0]).LastIndex }
-		require.True(t, slices.ContainsFunc(groups, isCaughtUp), "the follower stored no backlog")
+		hasStoredBacklog = slices.ContainsFunc(groups, isCaughtUp)
+		follower.setFaults(faultfs.Faults{})
+		for _, g := range append(groups, current) {
+			require.NoError(t, g.tryTruncation(1), "group %d, after space has returned", g.id)
+		}
 	}, withTinyReserve)
+	return hasStoredBacklog
 }
 
 // FUL-2, FUL-4.
