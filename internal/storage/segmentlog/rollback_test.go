@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,4 +73,28 @@ func TestSurvivorsNameTheirCheckpointOnlyInFormat3(t *testing.T) {
 		require.Len(t, sequences, 1)
 		require.Equal(t, isFormat3, sequences[0] != 0)
 	}
+}
+
+// Only the race detector shows a missing lock. The sleep orders the write before the read without synchronizing them.
+func TestSurvivorsNameACheckpointThatIsSavedBesideTheirCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := startTestLog(t)
+		l.commitFrames(3)
+		r := l.newRewrite(nil)
+		defer r.reader.close()
+		var err error
+		r.writer, err = l.createSegment(rewriteSegment)
+		require.NoError(t, err)
+		defer r.writer.file.Close()
+		r.frame.AddEntry(1, 1, nil, []byte("value"))
+		l.Log.config.CanWriteSummaries = func() bool { time.Sleep(time.Second); return true }
+		result := make(chan error)
+		go func() { result <- r.writeFrame(frameAlignment) }()
+		require.NoError(t, l.saveCheckpoint(l.tail))
+		require.NoError(t, <-result)
+		l.recordSize(r.writer)
+		sequence, err := l.readCheckpointSequence(r.writer.segment)
+		require.NoError(t, err)
+		require.Equal(t, l.tail.sequence, sequence)
+	})
 }
