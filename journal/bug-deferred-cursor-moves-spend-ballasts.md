@@ -14,3 +14,4 @@ and a group starts only if its whole backlog is expected to fit. The quorum room
 **Cost.** A backlog that needs the last quarter now stops its own group, as [larger ones](bug-full-follower-missed-append.md) do.
 
 **Test.** `node.TestDeferredCursorMovesStallNoOtherGroup`. Its first form missed the bug in 1 run of 13. It now takes the free space after each move, and failed 12 of 12 runs without the fix.
+It runs with 120 moves for each group and with the first form's 300, and truncates every group after space has returned.

@@ -15,5 +15,6 @@ by `TCP_INFO` (Linux only), after at least three retransmissions or probes. A wr
 | A response timeout | Uploads wait for admission, and tails for records. |
 
 **Cost.** One keepalive every 3 s on each idle connection. A TCP proxy that acknowledges bytes and discards them is still not detected.
+At a zero window the kernel's probes back off to 2 minutes, so three unanswered ones can take 6 minutes.
 
 **Tests.** `internal/server/forward_silence_linux_test.go`.
