@@ -190,7 +190,9 @@ func TestDeferredCursorMovesStallNoOtherGroup(t *testing.T) {
 	t.Run("each backlog fits", func(t *testing.T) {
 		require.True(t, runTruncationsBesideDeferredCursorMoves(t, 120), "the follower stored no backlog")
 	})
-	t.Run("300 moves", func(t *testing.T) { runTruncationsBesideDeferredCursorMoves(t, 300) })
+	if !isRaceBuild { // It would take a minute.
+		t.Run("300 moves", func(t *testing.T) { runTruncationsBesideDeferredCursorMoves(t, 300) })
+	}
 }
 
 // runTruncationsBesideDeferredCursorMoves reports whether the follower stored the backlog of any group while it was full.
