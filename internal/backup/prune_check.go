@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/backup/backuppb"
+	"github.com/milvale/sidelog/internal/pb"
 )
 
 // checkRestorability reads the files of the generations that stay, and refuses a removal that
@@ -69,7 +71,7 @@ func (p *pruner) checkLatestCopies(ctx context.Context, v *verifier, keptNames [
 }
 
 // checkUnconfirmedCopies refuses to remove the intact predecessor of a damaged unconfirmed copy, which no backup can fetch again,
-// unless an intact copy of its records stays.
+// unless an intact copy of its records and state stays.
 func (p *pruner) checkUnconfirmedCopies(ctx context.Context, v *verifier) error {
 	if p.policy.AcceptReplaced {
 		return nil
@@ -80,7 +82,7 @@ func (p *pruner) checkUnconfirmedCopies(ctx context.Context, v *verifier) error 
 			damage = cmp.Or(damage, v.verifyCopy(ctx, saved))
 		}
 		for _, saved := range predecessors {
-			if damage != nil && mayBeIntact(v.verifyCopy(ctx, saved)) && !p.keepsRecords(ctx, v, saved) {
+			if damage != nil && mayBeIntact(v.verifyCopy(ctx, saved)) && !p.keepsContent(ctx, v, saved) {
 				return fmt.Errorf("nothing was removed, because the unconfirmed copy of group %s is damaged, and generation %d has an intact one; "+
 					"restore that, or pass --accept-replaced: %w", name, saved.Generation, damage)
 			}
@@ -89,8 +91,8 @@ func (p *pruner) checkUnconfirmedCopies(ctx context.Context, v *verifier) error 
 	return context.Cause(ctx)
 }
 
-// keepsRecords reports whether one intact copy that stays has every record of removed. A failed read is no evidence of that.
-func (p *pruner) keepsRecords(ctx context.Context, v *verifier, removed *backuppb.GroupCopy) bool {
+// keepsContent reports whether one intact copy that stays has every record of removed, and its state. A failed read is no evidence of that.
+func (p *pruner) keepsContent(ctx context.Context, v *verifier, removed *backuppb.GroupCopy) bool {
 	name, firstOffset, nextOffset := removed.Status.Group, removed.Status.FirstOffset, removed.Status.NextOffset
 	candidates := slices.Clone(p.unconfirmed[name])
 	for _, generation := range p.kept {
@@ -102,8 +104,33 @@ func (p *pruner) keepsRecords(ctx context.Context, v *verifier, removed *backupp
 			return false
 		}
 		actual, err := p.hashRecords(kept, firstOffset, nextOffset)
-		return err == nil && actual == expected && v.verifyCopy(ctx, kept) == nil
+		return err == nil && actual == expected && p.coversState(kept, removed) && v.verifyCopy(ctx, kept) == nil
 	})
+}
+
+// coversState reports whether kept has the unexpired keys of removed, has reached its cursors, epoch and seal, and has equal or later settings.
+func (d *Directory) coversState(kept, removed *backuppb.GroupCopy) bool {
+	hasSameSettings := kept.Status.Retention.EqualVT(removed.Status.Retention) && len(kept.Status.Replicas) == len(removed.Status.Replicas)
+	if compareProgress(kept.Status, removed.Status) != nil || (!hasSameSettings && kept.Generation < removed.Generation) {
+		return false
+	}
+	now, missingHashes := time.Now(), map[xxh3.Uint128]bool{}
+	visitKeyHashes := func(saved *backuppb.GroupCopy, visit func(xxh3.Uint128)) error {
+		reader, err := d.openCopy(saved, func() {})
+		if err != nil {
+			return err
+		}
+		defer reader.close()
+		return keySource(reader.visitKeys).visitRecords(func(record *pb.KeyRecord) {
+			if !isKeyExpired(record, now) {
+				record.Result = &pb.AppendResult{Offset: record.Result.GetOffset()} // A restore renews the other fields.
+				encoded, _ := record.MarshalVT()                                    // It has no field that can fail.
+				visit(xxh3.Hash128(encoded))
+			}
+		})
+	}
+	return visitKeyHashes(removed, func(hash xxh3.Uint128) { missingHashes[hash] = true }) == nil &&
+		visitKeyHashes(kept, func(hash xxh3.Uint128) { delete(missingHashes, hash) }) == nil && len(missingHashes) == 0
 }
 
 // hashRecords hashes the records of saved in [firstOffset, nextOffset).

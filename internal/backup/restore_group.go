@@ -131,21 +131,30 @@ func (r *groupRestorer) compareExistingGroup(ctx context.Context, status *api.Gr
 			return err
 		}
 	}
-	index := slices.IndexFunc(r.saved.Cursors, func(cursor *api.Cursor) bool { return !hasReachedCursor(status, cursor) })
-	switch {
-	case index >= 0:
-		return fmt.Errorf("its cursor %s is missing or below the backup's offset %d", r.saved.Cursors[index].Name, r.saved.Cursors[index].Offset)
-	case status.Epoch < r.saved.Epoch:
-		return fmt.Errorf("its epoch is %d, and the backup's %d", status.Epoch, r.saved.Epoch)
-	case r.saved.Sealed && !status.Sealed:
-		return errors.New("it is not sealed, and the backup is")
-	case getReplicaCount(r.group, status) != r.getSavedReplicaCount():
-		return fmt.Errorf("it has %d replicas, and the backup %d", getReplicaCount(r.group, status), r.getSavedReplicaCount())
+	if err := compareProgress(status, r.saved); err != nil {
+		return err
+	}
+	if count := getReplicaCount(r.group, status); count != r.getSavedReplicaCount() {
+		return fmt.Errorf("it has %d replicas, and the backup %d", count, r.getSavedReplicaCount())
 	}
 	if suspended := r.getSuspendedRetention(); suspended != nil && hasRetention(status, suspended) {
 		return nil
 	}
 	return r.compareRetention(status)
+}
+
+// compareProgress checks that status has reached the cursors, the epoch and the seal of saved.
+func compareProgress(status, saved *api.GroupStatus) error {
+	index := slices.IndexFunc(saved.Cursors, func(cursor *api.Cursor) bool { return !hasReachedCursor(status, cursor) })
+	switch {
+	case index >= 0:
+		return fmt.Errorf("its cursor %s is missing or below the backup's offset %d", saved.Cursors[index].Name, saved.Cursors[index].Offset)
+	case status.Epoch < saved.Epoch:
+		return fmt.Errorf("its epoch is %d, and the backup's %d", status.Epoch, saved.Epoch)
+	case saved.Sealed && !status.Sealed:
+		return errors.New("it is not sealed, and the backup is")
+	}
+	return nil
 }
 
 func (r *groupRestorer) compareRetention(status *api.GroupStatus) error {

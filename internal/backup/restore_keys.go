@@ -74,13 +74,12 @@ func compareKeys(saved, restored keySource) (isEqual bool, _ error) {
 	now, keyCount := time.Now(), sequence
 	// The hash covers the fields that identify a record, and those that a recovery clips.
 	hashRecord := func(record *pb.KeyRecord, sequence uint64) uint64 {
-		age, isPinned := now.Sub(time.UnixMilli(record.TimeUnixMs)), record.Pinned || record.MetadataHash == 0
-		if age > replica.PinnedKeyLifetime || (!isPinned && (age > replica.KeyLifetime || sequence <= evictableSequence)) {
+		if isKeyExpired(record, now) || (!mayBePinned(record) && sequence <= evictableSequence) {
 			return 0
 		}
 		// A run or a former state of a stream is evicted by newer records of any class.
 		isStreamHistory := record.StreamRun != nil && (!record.Pinned || sequence < latestStreamSequences[string(record.KeyHash)])
-		if isStreamHistory && (age > replica.KeyLifetime || sequence+replica.MaxKeyCount < keyCount) {
+		if isStreamHistory && (now.Sub(time.UnixMilli(record.TimeUnixMs)) > replica.KeyLifetime || sequence+replica.MaxKeyCount < keyCount) {
 			return 0
 		}
 		record = &pb.KeyRecord{KeyHash: record.KeyHash, StreamRun: record.StreamRun, Result: &pb.AppendResult{Offset: record.Result.GetOffset()}}
@@ -97,6 +96,14 @@ func compareKeys(saved, restored keySource) (isEqual bool, _ error) {
 		err = restored.visitRecords(func(record *pb.KeyRecord) { checksum -= hashRecord(record, record.Result.GetSequence()) })
 	}
 	return checksum == 0, err
+}
+
+// mayBePinned includes a record from before cluster version 2, which may be an import's.
+func mayBePinned(record *pb.KeyRecord) bool { return record.Pinned || record.MetadataHash == 0 }
+
+func isKeyExpired(record *pb.KeyRecord, now time.Time) bool {
+	age := now.Sub(time.UnixMilli(record.TimeUnixMs))
+	return age > replica.PinnedKeyLifetime || (!mayBePinned(record) && age > replica.KeyLifetime)
 }
 
 func decodeSavedKey(key *api.SavedKey) (*pb.KeyRecord, error) {

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/backup/backuppb"
 )
 
@@ -47,10 +48,15 @@ func (d *Directory) findUnconfirmedCopies(number uint64, generation *backuppb.Ge
 	return reduced, err
 }
 
+// isEmptyCopy reports whether saved has no record, key, cursor, epoch or seal.
+func isEmptyCopy(saved *backuppb.GroupCopy) bool {
+	return saved.Status.FirstOffset == saved.Status.NextOffset && len(saved.KeyFiles) == 0 && compareProgress(&api.GroupStatus{}, saved.Status) == nil
+}
+
 // keepUnconfirmedCopies must precede the commit of the new generation, which lacks their records.
 func (r *saveRun) keepUnconfirmedCopies() error {
 	copies := slices.DeleteFunc(slices.Clone(r.previous.GetGroups()), func(saved *backuppb.GroupCopy) bool {
-		return !r.unconfirmedNames[saved.Status.GetGroup()] || saved.Status.FirstOffset == saved.Status.NextOffset || saved.Generation == format1Generation
+		return !r.unconfirmedNames[saved.Status.GetGroup()] || isEmptyCopy(saved) || saved.Generation == format1Generation
 	})
 	if len(copies) == 0 || r.options.AcceptReplaced {
 		return nil
