@@ -128,12 +128,11 @@ func runImport(ctx context.Context, root *keyRange, args []string) error {
 		if flags.NArg() > 1 && isUnnamedPipe(path) && filepath.Base(path) != "stdin" {
 			return fmt.Errorf("%q has no stable name: import it alone, with a --job-id of its own", path)
 		}
-		for _, name := range slices.Compact([]string{filepath.Base(path), inputFile{path: path}.getName()}) {
-			if other, ok := pathsByName[name]; ok {
-				return fmt.Errorf("%q and %q have the same name %q: import them with different --job-id values", other, path, name)
-			}
-			pathsByName[name] = path
+		name := filepath.Base(path)
+		if other, ok := pathsByName[name]; ok {
+			return fmt.Errorf("%q and %q have the same name %q: import them with different --job-id values", other, path, name)
 		}
+		pathsByName[name] = path
 	}
 	directory, err := os.MkdirTemp("", "tsdb-input-")
 	if err != nil {

@@ -461,9 +461,16 @@ func TestImportRefusesAnUnnamedPipeBesideOtherInputs(t *testing.T) {
 	require.ErrorContains(t, err, "has no stable name")
 }
 
-func TestUnnamedPipeHasOneNameAtEachDescriptor(t *testing.T) {
-	require.Equal(t, inputFile{path: "/dev/fd/63"}.getName(), inputFile{path: "/dev/fd/62"}.getName())
-	require.Equal(t, "62", inputFile{path: "night/62"}.getName())
+func TestUnnamedPipeIsFoundFromEachDescriptor(t *testing.T) {
+	paths := []string{"/dev/stdin", "/dev/fd/0", "/proc/self/fd/11", "/dev/fd/62", "/dev/fd/63", "/dev/fd/255", "/dev/fd/256", "/dev/fd/6200"}
+	for _, first := range paths {
+		for _, rerun := range paths {
+			require.Contains(t, listFormerNames(rerun, []string{rerun}), inputFile{path: first}.getName(), "%s, then %s", first, rerun)
+		}
+	}
+	require.Equal(t, "6200", inputFile{path: "night/6200"}.getName())
+	require.Empty(t, listFormerNames("night/62", []string{"night/62"}))
+	require.NotContains(t, listFormerNames("/dev/stdin", []string{"night/62", "/dev/stdin"}), "62")
 }
 
 func TestRerunRecognizesAPipeAtEachPath(t *testing.T) {
@@ -485,7 +492,9 @@ func TestRerunRecognizesAPipeAtEachPath(t *testing.T) {
 	importRows("stdin", "/dev/stdin")
 	for _, rerun := range [][2]string{
 		{"descriptor", "/dev/stdin"}, {"stdin", "/dev/fd/0"}, {"stdin", "/proc/thread-self/fd/0"},
-		{"earlier-stdin", "/dev/stdin"}, {"earlier-stdin", "/dev/fd/0"}, {"earlier-0", "/dev/fd/0"},
+		{"earlier-stdin", "/dev/stdin"}, {"earlier-stdin", "/dev/fd/0"}, {"earlier-0", "/dev/fd/0"}, {"earlier-0", "/dev/stdin"},
+		// These are the reruns of release 9e0eb49.
+		{"stdin", filepath.Join(h.directory, "stdin")}, {"descriptor", filepath.Join(h.directory, "0")},
 	} {
 		require.NotContains(t, importRows(rerun[0], rerun[1]), "duplicate=false", rerun)
 	}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 
@@ -35,7 +36,14 @@ func (r *keyRange) write(ctx context.Context, points []point) error {
 }
 
 // inputFile is a CSV file and its copy. Each range reads the copy, because a pipe can be read only once, and a file can change.
-type inputFile struct{ path, copyPath string }
+type inputFile struct {
+	path, copyPath string
+	// formerNames holds the names under which an earlier run can have saved an unnamed pipe, its base name first.
+	formerNames []string
+}
+
+// descriptorCount bounds the descriptors whose numbers are names of unnamed pipes.
+const descriptorCount = 256
 
 var descriptorPathPattern = regexp.MustCompile(`^/dev/stdin$|^/(dev|proc/.+)/fd/[0-9]+$`)
 
@@ -43,29 +51,56 @@ func isUnnamedPipe(path string) bool {
 	return descriptorPathPattern.MatchString(filepath.Clean(path))
 }
 
-// getName gives every unnamed pipe the number of bash's first one, because a rerun can get another descriptor.
+// getName returns the base name, by which release 9e0eb49 recognizes a file too. A descriptor that
+// listFormerNames omits gets the number of bash's first pipe instead, because a rerun can get another one.
 func (f inputFile) getName() string {
-	if isUnnamedPipe(f.path) {
+	name := filepath.Base(f.path)
+	if descriptor, err := strconv.Atoi(name); err == nil && descriptor >= descriptorCount && isUnnamedPipe(f.path) {
 		return "63"
 	}
-	return filepath.Base(f.path)
+	return name
 }
 
-// resolveName returns getName, unless an earlier release has saved the job's pipe in this range under its base name.
+// listFormerNames returns the inputFile.formerNames of path, without the names of the other paths.
+func listFormerNames(path string, paths []string) []string {
+	if !isUnnamedPipe(path) {
+		return nil
+	}
+	names := []string{"stdin"}
+	for descriptor := range descriptorCount {
+		names = append(names, strconv.Itoa(descriptor))
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return slices.ContainsFunc(paths, func(listed string) bool { return filepath.Base(listed) == name })
+	})
+	return slices.Insert(names, 0, filepath.Base(path))
+}
+
+// resolveName returns the first of input.formerNames that the job has saved in this range, or else getName.
 func (r *keyRange) resolveName(ctx context.Context, jobID string, input inputFile, file client.ImportFile) (string, error) {
-	if !isUnnamedPipe(input.path) {
+	if len(input.formerNames) == 0 {
 		return input.getName(), nil
 	}
-	for _, file.Name = range []string{filepath.Base(input.path), "stdin"} {
-		plan, err := r.client.PlanImport(ctx, []client.ImportFile{file}, client.ImportOptions{JobID: jobID})
-		if err != nil {
-			return "", err
-		}
-		results, err := plan.Results()
-		if results[0].Duplicate || api.GetCode(err) == api.Code_CODE_KEY_CONFLICT {
-			return file.Name, nil
-		} else if err != nil && !isSplitError(err) {
-			return "", err
+	table, err := os.ReadFile(file.Path)
+	if err != nil {
+		return "", err
+	}
+	candidates := make([]client.ImportFile, len(input.formerNames))
+	for i, name := range input.formerNames {
+		candidates[i] = client.ImportFile{Group: file.Group, Name: name, Source: bytes.NewReader(table), SizeBytes: int64(len(table)), Options: file.Options}
+	}
+	plan, err := r.client.PlanImport(ctx, candidates, client.ImportOptions{JobID: jobID})
+	if err != nil {
+		return "", err
+	}
+	results, _ := plan.Results() // Each result has its own error.
+	for i, result := range results {
+		switch code := api.GetCode(result.Err); {
+		case result.Duplicate || code == api.Code_CODE_KEY_CONFLICT:
+			return input.formerNames[i], nil
+		case result.Err == nil, result.IsBlocked, isSplitError(result.Err), code == api.Code_CODE_RETENTION_LIMIT: // The name is missing.
+		default:
+			return "", fmt.Errorf("look up %s in range %s: %w", input.path, r.group.Name(), result.Err)
 		}
 	}
 	return input.getName(), nil
@@ -79,7 +114,7 @@ func copyInputs(paths []string, directory string) ([]inputFile, error) {
 		if err != nil {
 			return nil, err
 		}
-		inputs[i] = inputFile{path, filepath.Join(directory, fmt.Sprintf("%d.csv", i))}
+		inputs[i] = inputFile{path, filepath.Join(directory, fmt.Sprintf("%d.csv", i)), listFormerNames(path, paths)}
 		if err := os.WriteFile(inputs[i].copyPath, content, 0o600); err != nil {
 			return nil, err
 		}
