@@ -2262,8 +2262,12 @@ type ListKeysResponse struct {
 	// Set with status if a recovery has suspended a retention that truncates or follows the default.
 	// status.retention is then the policy in effect, which truncates nothing.
 	SuspendedRetention *Retention `protobuf:"bytes,12,opt,name=suspended_retention,json=suspendedRetention,proto3" json:"suspended_retention,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set with status: its log_size_bytes, plus that of all truncated records. 0 from release 9e0eb49.
+	AppendedBytes uint64 `protobuf:"varint,13,opt,name=appended_bytes,json=appendedBytes,proto3" json:"appended_bytes,omitempty"`
+	// Set with status if the last record is readable and was appended at cluster version 1, where a restore keeps no times.
+	LastRecordFromVersion_1 bool `protobuf:"varint,14,opt,name=last_record_from_version_1,json=lastRecordFromVersion1,proto3" json:"last_record_from_version_1,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ListKeysResponse) Reset() {
@@ -2350,6 +2354,20 @@ func (x *ListKeysResponse) GetSuspendedRetention() *Retention {
 		return x.SuspendedRetention
 	}
 	return nil
+}
+
+func (x *ListKeysResponse) GetAppendedBytes() uint64 {
+	if x != nil {
+		return x.AppendedBytes
+	}
+	return 0
+}
+
+func (x *ListKeysResponse) GetLastRecordFromVersion_1() bool {
+	if x != nil {
+		return x.LastRecordFromVersion_1
+	}
+	return false
 }
 
 // LeaderHistory describes the latest terms that have issued offsets, oldest first. Truncations and recoveries keep it.
@@ -4603,7 +4621,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x0fListKeysRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12%\n" +
-	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\xbe\x03\n" +
+	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\"\xa1\x04\n" +
 	"\x10ListKeysResponse\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.sidelog.v1.SavedKeyR\x04keys\x12/\n" +
 	"\x06status\x18\x02 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12*\n" +
@@ -4613,7 +4631,9 @@ const file_api_log_proto_rawDesc = "" +
 	"\x10last_record_term\x18\n" +
 	" \x01(\x04R\x0elastRecordTerm\x12@\n" +
 	"\x0eleader_history\x18\v \x01(\v2\x19.sidelog.v1.LeaderHistoryR\rleaderHistory\x12F\n" +
-	"\x13suspended_retention\x18\f \x01(\v2\x15.sidelog.v1.RetentionR\x12suspendedRetentionB\x0f\n" +
+	"\x13suspended_retention\x18\f \x01(\v2\x15.sidelog.v1.RetentionR\x12suspendedRetention\x12%\n" +
+	"\x0eappended_bytes\x18\r \x01(\x04R\rappendedBytes\x12:\n" +
+	"\x1alast_record_from_version_1\x18\x0e \x01(\bR\x16lastRecordFromVersion1B\x0f\n" +
 	"\r_issuer_tokenJ\x04\b\x04\x10\b\"L\n" +
 	"\rLeaderHistory\x12#\n" +
 	"\rfirst_offsets\x18\x01 \x03(\x04R\ffirstOffsets\x12\x16\n" +

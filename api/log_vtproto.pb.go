@@ -808,6 +808,8 @@ func (m *ListKeysResponse) CloneVT() *ListKeysResponse {
 	r.LastRecordTerm = m.LastRecordTerm
 	r.LeaderHistory = m.LeaderHistory.CloneVT()
 	r.SuspendedRetention = m.SuspendedRetention.CloneVT()
+	r.AppendedBytes = m.AppendedBytes
+	r.LastRecordFromVersion_1 = m.LastRecordFromVersion_1
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]*SavedKey, len(rhs))
 		for k, v := range rhs {
@@ -2649,6 +2651,12 @@ func (this *ListKeysResponse) EqualVT(that *ListKeysResponse) bool {
 		return false
 	}
 	if !this.SuspendedRetention.EqualVT(that.SuspendedRetention) {
+		return false
+	}
+	if this.AppendedBytes != that.AppendedBytes {
+		return false
+	}
+	if this.LastRecordFromVersion_1 != that.LastRecordFromVersion_1 {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5618,6 +5626,21 @@ func (m *ListKeysResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastRecordFromVersion_1 {
+		i--
+		if m.LastRecordFromVersion_1 {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.AppendedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppendedBytes))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.SuspendedRetention != nil {
 		size, err := m.SuspendedRetention.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8371,6 +8394,12 @@ func (m *ListKeysResponse) SizeVT() (n int) {
 	if m.SuspendedRetention != nil {
 		l = m.SuspendedRetention.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AppendedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppendedBytes))
+	}
+	if m.LastRecordFromVersion_1 {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13942,6 +13971,45 @@ func (m *ListKeysResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppendedBytes", wireType)
+			}
+			m.AppendedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppendedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRecordFromVersion_1", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastRecordFromVersion_1 = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23273,6 +23341,45 @@ func (m *ListKeysResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppendedBytes", wireType)
+			}
+			m.AppendedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppendedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRecordFromVersion_1", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastRecordFromVersion_1 = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,10 +2,12 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -56,7 +58,7 @@ func (r *groupRestorer) restoreCopy(ctx context.Context, name string) error {
 	r.usesMarker = hasMarker || (r.usesMarker && !hasSameID)
 	switch {
 	case hasSameID && status.Restore.Finished:
-		return r.checkFinishedRestore(status)
+		return r.checkFinishedRestore(ctx, status)
 	case hasSameID || hasMarker:
 	case isBeingRestored(status):
 		return fmt.Errorf("group %s holds an unfinished restore of another copy; rerun that one (--generation), or delete the group", name)
@@ -117,7 +119,10 @@ func explainResizeError(resizeError error) error {
 // compareExistingGroup checks that a group which this restore has not filled holds all that the backup does.
 func (r *groupRestorer) compareExistingGroup(ctx context.Context, status *api.GroupStatus) (err error) {
 	// Equal times tell the saved log from another with the same bytes, which would lack its keys.
-	if err := r.compareRecords(ctx, !r.usesMarker); err != nil {
+	if err = r.compareRecords(ctx, true); errors.Is(err, errOtherTime) && len(r.reader.saved.KeyFiles) == 0 {
+		err = r.compareVersion1Records(ctx, err)
+	}
+	if err != nil {
 		return err
 	}
 	if !r.usesMarker {
@@ -141,6 +146,19 @@ func (r *groupRestorer) compareExistingGroup(ctx context.Context, status *api.Gr
 		return nil
 	}
 	return r.compareRetention(status)
+}
+
+// compareVersion1Records ignores the times if the records were appended at cluster version 1, where
+// a finished restore leaves neither the saved times nor its ID. It returns timeError for any other group.
+func (r *groupRestorer) compareVersion1Records(ctx context.Context, timeError error) error {
+	page, err := r.group.ListKeys(ctx, math.MaxUint64)
+	if err != nil || !page.LastRecordFromVersion_1 {
+		return cmp.Or(err, timeError)
+	}
+	if err = r.compareRecords(ctx, false); err == nil {
+		r.addWarning("group %s was filled at cluster version 1, so its records lack the saved times", r.group.Name())
+	}
+	return err
 }
 
 // compareProgress checks that status has reached the cursors, the epoch and the seal of saved.
@@ -238,10 +256,10 @@ func (r *groupRestorer) getTargetStatus(ctx context.Context, openGroup func() (*
 
 // checkFinishedRestore accepts the absence of records that the group's retention drops, but
 // no other truncation: the caller would believe that those records are back.
-func (r *groupRestorer) checkFinishedRestore(status *api.GroupStatus) error {
+func (r *groupRestorer) checkFinishedRestore(ctx context.Context, status *api.GroupStatus) error {
 	isTruncated, lacksRecords := status.FirstOffset > r.saved.FirstOffset, status.NextOffset < r.saved.NextOffset
 	if isTruncated && !lacksRecords {
-		isByRetention, err := r.isTruncatedByRetention(status)
+		isByRetention, err := r.isTruncatedByRetention(ctx, status)
 		if err != nil {
 			return err
 		}
@@ -311,7 +329,7 @@ func (r *groupRestorer) restoreRecords(ctx context.Context, status *api.GroupSta
 	if err != nil {
 		return err
 	}
-	return r.compareRecords(ctx, !r.usesMarker)
+	return r.compareRecords(ctx, true)
 }
 
 // skipTruncatedOffsets brings the group to the backup's first offset. It stops at
@@ -421,7 +439,9 @@ func (r *groupRestorer) finishRestore(ctx context.Context) error {
 	return err
 }
 
-// compareRecords checks that the group holds exactly the backup's records.
+var errOtherTime = errors.New("in its time, as after a restore at cluster version 1")
+
+// compareRecords checks that the group holds exactly the backup's records. With a marker, it compares neither times nor job IDs.
 func (r *groupRestorer) compareRecords(ctx context.Context, includesTimes bool) error {
 	status, err := r.group.GetStatus(ctx, client.ReadOptions{})
 	if err != nil {
@@ -433,9 +453,14 @@ func (r *groupRestorer) compareRecords(ctx context.Context, includesTimes bool) 
 	readRecord := newRecordReader(ctx, r.group, status.FirstOffset, r.reportProgress)
 	return r.reader.visitRecords(0, func(expected *api.Record) error {
 		actual, err := readRecord()
-		if err == nil && (!isSameRecord(expected, actual) || (includesTimes && (actual.TimeUnixMs != expected.TimeUnixMs || actual.JobId != expected.JobId))) {
+		switch {
+		case err != nil:
+			return err
+		case !isSameRecord(expected, actual), !r.usesMarker && actual.JobId != expected.JobId:
 			return fmt.Errorf("its record at offset %d differs from the backup's", expected.Offset)
+		case includesTimes && !r.usesMarker && actual.TimeUnixMs != expected.TimeUnixMs:
+			return fmt.Errorf("its record at offset %d differs from the backup's %w", expected.Offset, errOtherTime)
 		}
-		return err
+		return nil
 	})
 }

@@ -55,3 +55,27 @@ func TestRerunAcceptsOnlyTheTruncationOfTheRetention(t *testing.T) {
 	}
 	runCases(t, cases)
 }
+
+func TestRerunAfterTheTruncationOfAppendedRecords(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startClient(t, client.Config{}))
+	f.appendRecords(f.createGroup("g"), 3, 10)
+	f.saveGroups("g")
+	options := RestoreOptions{NewName: "copy", Retention: &api.Retention{MaxBytes: 100, DropOldest: true}}
+	f.restoreGroups(options)
+	group := f.openGroup("copy")
+
+	// With 91 bytes after the last saved record, the retention drops that record. With 90, it does not.
+	f.appendRecords(group, 1, 90)
+	f.truncateGroup(group, 4)
+	_, err := f.tryRestore(options)
+	require.ErrorContains(t, err, "now holds only offsets [4, 4)")
+	f.appendRecords(group, 1, 1)
+	require.Contains(t, f.restoreGroups(options).Warnings[0], "its retention has dropped the records below offset 4")
+
+	options.NewName = "unattended"
+	f.restoreGroups(options)
+	f.appendRecords(f.openGroup(options.NewName), 2, 60)
+	f.waitForFirstOffset(options.NewName, 4)
+	require.Contains(t, f.restoreGroups(options).Warnings[0], "its retention has dropped the records below offset 4")
+}

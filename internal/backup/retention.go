@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -59,7 +60,7 @@ func getRecordLogBytes(record *api.Record) uint64 {
 }
 
 // isTruncatedByRetention reports whether the group's retention would drop every saved record that status lacks.
-func (r *groupRestorer) isTruncatedByRetention(status *api.GroupStatus) (bool, error) {
+func (r *groupRestorer) isTruncatedByRetention(ctx context.Context, status *api.GroupStatus) (bool, error) {
 	if !status.Retention.IsTruncating() {
 		return false, nil
 	}
@@ -74,6 +75,13 @@ func (r *groupRestorer) isTruncatedByRetention(status *api.GroupStatus) (bool, e
 		})
 		if err != nil && !errors.Is(err, errStopVisit) {
 			return false, err
+		}
+		if status.FirstOffset > r.saved.NextOffset { // The backup lacks the sizes of the later truncated records.
+			page, err := r.group.ListKeys(ctx, math.MaxUint64)
+			if err != nil {
+				return false, err
+			}
+			sizeBytes = max(sizeBytes, page.AppendedBytes)
 		}
 	}
 	keptOffset, err := r.findFirstKeptOffset(status.Retention, status, sizeBytes)

@@ -44,8 +44,10 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 	}
 	if err == nil && sizeBytes < keyPageBytes {
 		page.OriginalGroupId, page.KeptLogs, page.LeaderHistory = view.OriginalGroupID, view.KeptLogs, view.LeaderHistory
+		lastRecordTerm, isFromVersion1 := n.inspectLastRecord(ctx, view)
+		page.AppendedBytes, page.LastRecordFromVersion_1 = view.Applied.InlineBytes+view.Applied.SideBytes, isFromVersion1
 		if token := view.Descriptor.IssuerToken; token != 0 || n.GetClusterVersion() >= pb.ClusterVersion4 {
-			page.IssuerToken, page.LastRecordTerm = &token, n.findLastRecordTerm(ctx, view)
+			page.IssuerToken, page.LastRecordTerm = &token, lastRecordTerm
 		}
 		if page.Status, err = n.makeBackupStatus(view); err == nil && view.HasRetentionSuspension {
 			replaceSuspendedRetention(page)
@@ -57,17 +59,17 @@ func (n *Node) ListKeys(ctx context.Context, request *api.ListKeysRequest) (*api
 	return page, nil
 }
 
-// findLastRecordTerm returns 0 if the record is truncated or unreadable. A backup then has one proof of a continuation less.
-func (n *Node) findLastRecordTerm(ctx context.Context, view *replica.View) (term uint64) {
+// inspectLastRecord returns zero values if the record is truncated or unreadable. A backup then has one proof of a continuation less.
+func (n *Node) inspectLastRecord(ctx context.Context, view *replica.View) (term uint64, isFromVersion1 bool) {
 	if nextOffset := getNextOffset(view); nextOffset > view.FirstOffset {
 		_ = n.reader.readStore(func() error {
 			return n.visitRecords(ctx, view, nextOffset-1, func(entry *logstore.Entry, _ logstore.Record) bool {
-				term = entry.Term
+				term, isFromVersion1 = entry.Term, entry.Body.TimeUncertaintyMs == 0
 				return false
 			})
 		})
 	}
-	return term
+	return term, isFromVersion1
 }
 
 // makeBackupStatus returns a status that release 9e0eb49 can store whole. That release
