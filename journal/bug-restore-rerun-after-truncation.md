@@ -8,7 +8,7 @@
 
 **Fix.** It computes what the current policy drops of the saved records, with the group's current size, cursors and snapshot, and fails if more are missing.
 
-**Cost.** A rerun also fails if the retention did drop them and that is no longer provable: a cursor or the policy has changed, the client's clock is behind,
-or `--drop-oldest` has also dropped later records, whose sizes are unknown. It reads the saved segments of the dropped records.
+**Cost.** A rerun also fails if the retention did drop them and that is no longer provable: a cursor or the policy has changed, or the client's clock is behind.
+The sizes of later dropped records [come from the leader](bug-restore-rerun-false-failure.md). It reads the saved segments of the dropped records.
 
 **Test.** `backup.TestRerunAcceptsOnlyTheTruncationOfTheRetention`.

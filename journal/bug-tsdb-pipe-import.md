@@ -8,7 +8,6 @@
 
 An independent model tester of this fix found that a rerun with fewer pipes counted rows twice, because the descriptor's number is the name. Such a pipe must now be the only input:
 `TestImportRefusesAnUnnamedPipeBesideOtherInputs`.
-Another found that a single pipe can get another descriptor too, so all have one name: `TestUnnamedPipeHasOneNameAtEachDescriptor`.
+Another found that a single pipe can get another descriptor too, so all got one name, which [a lookup has replaced](bug-tsdb-stdin-rollback.md).
 
-An independent model reviewer found that `/dev/stdin` still had its own name, so a rerun through it counted the rows twice. It now has the common one. That alone would double a job of
-release 9e0eb49, so each range is first asked for the path's base name and for `stdin`, at two more checks for a pipe: `TestRerunRecognizesAPipeAtEachPath`.
+An independent model reviewer found that `/dev/stdin` still had its own name, so a rerun through it counted the rows twice. That lookup covers it: `TestRerunRecognizesAPipeAtEachPath`.
