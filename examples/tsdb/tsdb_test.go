@@ -26,6 +26,7 @@ import (
 	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // runMainVariable makes the test binary behave as the tsdb command.
@@ -500,4 +501,25 @@ func TestRerunRecognizesAPipeAtEachPath(t *testing.T) {
 	}
 	h.expected = map[point]int64{{Series: "cpu", Time: 1}: 4, {Series: "mem", Time: 1}: 4}
 	h.checkQuery(h.startReplica("a"))
+}
+
+// One call of importFiles has the order of two concurrent runs: both lookups precede both imports.
+func TestConcurrentImportsOfAPipeAtTwoDescriptors(t *testing.T) {
+	h := newHarness(t, devcluster.Config{})
+	root, err := openRange(h.ctx, devtest.NewClient(t, client.Config{Addresses: h.cluster.Addresses()}), "tsdb", "", "")
+	require.NoError(t, err)
+	copyPath := filepath.Join(h.directory, "rows.csv")
+	require.NoError(t, os.WriteFile(copyPath, []byte("cpu,1,1\n"), 0o600))
+	var inputs []inputFile
+	for _, path := range []string{"/dev/stdin", "/dev/fd/63"} {
+		inputs = append(inputs, inputFile{path, copyPath, listFormerNames(path, []string{path})})
+	}
+	require.NoError(t, root.importFiles(h.ctx, "night", inputs, func(string, *keyRange, client.ImportResult) {}))
+	status, err := root.group.GetStatus(h.ctx, client.ReadOptions{})
+	require.NoError(t, err)
+	var violation error
+	if status.NextOffset != 1 {
+		violation = fmt.Errorf("the range has %d records, expected 1", status.NextOffset)
+	}
+	knownbug.ExpectFailure(t, "Two concurrent `examples/tsdb` imports of one job can both save a pipe", violation)
 }
