@@ -11,5 +11,5 @@ and a 404 clears the size; the same test covers both. A store that does not answ
 A second tester found that the scan after a 503, and a request that `--timeout` ended, gave `saved` too. Both now stay `unknown` until an answer; the same test covers them.
 
 An independent model reviewer found that a closed connection after the 503 still gave `saved`, because it counted as "cannot inspect". The object now stays `unknown` while the
-store is unavailable; a 403 ends that. One closed connection without a 503 had the same effect, so such a request has three attempts. If all fail, the object is not compared.
+store is unavailable; a 403 ends that. One closed connection without a 503 had the same effect, so such a request has three attempts. If all fail, the object is [`unknown`](bug-status-closed-at-accept.md).
 A second row of one object could also take the placeholder of a running request for its result, so only results are cached. The same test covers all three.

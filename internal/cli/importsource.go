@@ -98,7 +98,7 @@ func (c *importStatusCommand) loadObjectStore(ctx context.Context) (*s3source.St
 	return c.objects, c.objectsError
 }
 
-// inspectObject repeats a request whose connection was closed, because its failure would skip the comparison.
+// inspectObject repeats a request whose connection was closed, because its failure makes the object unknown.
 func (c *importStatusCommand) inspectObject(ctx context.Context, url string) (client.ObjectInfo, error) {
 	objects, err := c.loadObjectStore(ctx)
 	if err != nil {
@@ -115,7 +115,7 @@ func (c *importStatusCommand) inspectObject(ctx context.Context, url string) (cl
 }
 
 // inspectObjects sets the version and size of each saved object that has its own row and no SHA-256. It requests
-// them once, and again if refreshesAll. An object that this machine cannot inspect is not compared, like such a local file.
+// them once, and again if refreshesAll. An object that is inaccessible to this machine is not compared, like such a local file. Any other failure makes it unknown.
 func (c *importStatusCommand) inspectObjects(ctx context.Context, g *jobGroup, refreshesAll bool) {
 	if g.objectInfos == nil {
 		g.objectInfos = &sync.Map{}
@@ -138,7 +138,7 @@ func (c *importStatusCommand) inspectObjects(ctx context.Context, g *jobGroup, r
 				case err == nil, errors.Is(err, fs.ErrNotExist):
 					info = current
 					g.objectInfos.Store(file.path, info)
-				case s3source.IsBusy(err), ctx.Err() != nil, isCached && !isKnown && errors.Is(err, client.ErrStoreUnavailable):
+				case !s3source.IsInaccessible(err), ctx.Err() != nil:
 					g.objectInfos.Store(file.path, err)
 					g.results[index].Duplicate, g.results[index].Err = false, api.Refusedf(api.Code_CODE_UNAVAILABLE, "compare the saved record with its source: %v", err)
 				case !isKnown:

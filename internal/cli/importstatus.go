@@ -150,8 +150,8 @@ func (c *importStatusCommand) updateListing(ctx context.Context) error {
 }
 
 // waitForJob returns the last status once it is complete or ctx has ended. It lists the manifest's
-// directories for each scan, and accepts only a scan of all groups, because either may have changed.
-func (c *importStatusCommand) waitForJob(ctx context.Context, status *jobStatus, scanCount int) *jobStatus {
+// directories for each scan, and accepts only a scan of all groups, because either may have changed. It fails if ctx ends before that scan.
+func (c *importStatusCommand) waitForJob(ctx context.Context, status *jobStatus, scanCount int) (*jobStatus, error) {
 	var listingTime time.Duration
 	report := c.report
 	c.report = io.Discard // The first listing has reported the hidden files.
@@ -164,13 +164,15 @@ func (c *importStatusCommand) waitForJob(ctx context.Context, status *jobStatus,
 			wakeup.Sleep(ctx, minScanInterval+time.Duration(scanCount)*scanIntervalPerGroup+scanIntervalPerListingTime*listingTime)
 		}
 		startTime := time.Now()
-		if c.updateListing(ctx) != nil {
+		if err := c.updateListing(ctx); err != nil && *status.IsComplete {
+			return nil, fmt.Errorf("confirm that job %q is complete: %w", c.jobID, err)
+		} else if err != nil {
 			break // After the first listing, only the end of ctx is an error.
 		}
 		listingTime = time.Since(startTime)
 		status, scanCount = c.scanGroups(ctx, false, *status.IsComplete)
 	}
-	return status
+	return status, nil
 }
 
 func (c *importStatusCommand) run(ctx context.Context, s *session) error {
@@ -180,7 +182,10 @@ func (c *importStatusCommand) run(ctx context.Context, s *session) error {
 	}
 	status, scanCount := c.scanGroups(ctx, true, true)
 	if c.waits {
-		status = c.waitForJob(ctx, status, scanCount)
+		var err error
+		if status, err = c.waitForJob(ctx, status, scanCount); err != nil {
+			return err
+		}
 	}
 	if err := c.printFiles(); err != nil {
 		return err

@@ -32,7 +32,10 @@ const (
 	maxIdleConnections = 512
 )
 
-var errIdle = errors.New("no answer within the idle timeout")
+var (
+	errIdle          = errors.New("no answer within the idle timeout")
+	errConfiguration = errors.New("load the S3 configuration and credentials")
+)
 
 // Store implements client.ObjectStore for URLs of the form s3://BUCKET/KEY. KEY is not percent-encoded.
 type Store struct {
@@ -67,7 +70,7 @@ func New(ctx context.Context) (*Store, error) {
 		_, err = settings.Credentials.Retrieve(ctx)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("load the S3 configuration and credentials: %w", err)
+		return nil, fmt.Errorf("%w: %w", errConfiguration, err)
 	}
 	return &Store{idleTimeout: defaultIdleTimeout, client: s3.NewFromConfig(settings, func(options *s3.Options) {
 		options.Region, options.UsePathStyle = cmp.Or(options.Region, defaultRegion), options.BaseEndpoint != nil
@@ -205,10 +208,10 @@ func (r *request) Close() (err error) {
 	return err
 }
 
-// IsBusy reports whether the store has answered with a status that may pass, such as 429 or 503.
-func IsBusy(err error) bool {
+// IsInaccessible reports whether this machine has no credentials, or the store has answered with a permanent error such as 403.
+func IsInaccessible(err error) bool {
 	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
-	return hasResponse && response.HTTPStatusCode() != 0 && errors.Is(err, client.ErrStoreUnavailable)
+	return errors.Is(err, errConfiguration) || hasResponse && response.HTTPStatusCode() != 0 && !errors.Is(err, client.ErrStoreUnavailable)
 }
 
 // convertError marks the errors that may pass.
