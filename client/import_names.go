@@ -50,7 +50,7 @@ func selectUndecidedFiles(files []*plannedFile) (undecided []*plannedFile) {
 		if !slices.ContainsFunc(sameName, func(f *plannedFile) bool { return f.check.State != api.ImportCheck_STATE_MISSING }) {
 			continue
 		}
-		isResumed := sameName[0].isSaved() && sameName[0].check.LatestOffset != nil && isRerun(sameName) &&
+		isResumed := sameName[0].isSaved() && sameName[0].check.LatestOffset != nil && isRerun(sameName, (*plannedFile).isSaved) &&
 			!slices.ContainsFunc(sameName, func(f *plannedFile) bool { return f.IsCorrection || f.check.SavedAs.IsCorrection() })
 		for _, file := range sameName {
 			if isResumed && file.hasSHA256() && file.result.Digest == nil {
@@ -265,7 +265,11 @@ func (f *plannedFile) isDistinctFrom(other *plannedFile) bool {
 // edited one, and an import without a job cannot tell a moved file from a new one.
 func checkSharedName(files []*plannedFile, jobID string) {
 	isPartOfList := !slices.ContainsFunc(files, func(f *plannedFile) bool { return f.Copy == nil })
-	if !files[0].identity.SharesName || len(files[0].identity.Name) == 0 || isPartOfList || isRerun(files) {
+	if !files[0].identity.SharesName || len(files[0].identity.Name) == 0 || isPartOfList || isRerun(files, (*plannedFile).isSaved) {
+		return
+	}
+	// A file with the record of another source either fails and blocks the later ones, or SkipAmbiguous treats it as saved.
+	if jobID != "" && isRerun(files, func(f *plannedFile) bool { return f.isSaved() || f.check.State == api.ImportCheck_STATE_OTHER_SOURCE }) {
 		return
 	}
 	const cause = "the files of that name are not those that were saved, in that order"
@@ -285,12 +289,12 @@ func (f *plannedFile) isPendingCorrection() bool {
 	return f.IsCorrection && f.check.State == api.ImportCheck_STATE_CONFLICT
 }
 
-// isRerun reports whether the saved files come first, in the order of their offsets
+// isRerun reports whether the files for which isSaved holds come first, in the order of their offsets
 // unless they were corrected, and include the latest record of their name.
-func isRerun(files []*plannedFile) bool {
+func isRerun(files []*plannedFile, isSaved func(*plannedFile) bool) bool {
 	var offsets, originalOffsets []uint64
 	for index, file := range slices.DeleteFunc(slices.Clone(files), (*plannedFile).hasRecordOfIDListing) {
-		if file.check.State != api.ImportCheck_STATE_SAVED && !file.isPendingCorrection() {
+		if !isSaved(file) && !file.isPendingCorrection() {
 			continue
 		}
 		if len(offsets) < index {

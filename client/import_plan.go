@@ -285,7 +285,7 @@ func (g *groupPlan) queryCopies(ctx context.Context, files []*plannedFile) error
 		}
 		var outdated []*plannedFile
 		for _, sameName := range groupByName(selectFiles(files, func(f *plannedFile) bool { return f.identity.SharesName })) {
-			if !isRerun(sameName) {
+			if !isRerun(sameName, (*plannedFile).isSaved) {
 				outdated = append(outdated, selectFiles(sameName, func(f *plannedFile) bool { return f.result.Digest == nil })...)
 			}
 		}

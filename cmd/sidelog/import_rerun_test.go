@@ -24,6 +24,7 @@ func TestImportRerun(t *testing.T) {
 		"RemainingOfBadFlag":    testImportRemainingAfterInvalidFlag,
 		"CorrectedRenamedFile":  testImportCorrectsRenamedFile,
 		"CorrectedWithoutID":    testImportCorrectsWithoutID,
+		"AmbiguousSibling":      testImportResumesBesideAmbiguousSibling,
 		"HardLinks":             testImportHardLinks,
 		"DeletedLink":           testImportAfterDeletedLink,
 		"CorrectedSibling":      testImportBesideCorrectedSibling,
@@ -58,6 +59,16 @@ func testImportRenamedFile(f importFixture) {
 	f.requireImport("r", "ABACDDC")
 	f.writeFiles("r=X")
 	f.requireImport("r", "ABACDDCX")
+}
+
+// A copy is ambiguous in the same way as a moved file on a file system without birth times.
+func testImportResumesBesideAmbiguousSibling(f importFixture) {
+	f.writeFiles("night/m0/p=A", "copy/m0/p=A", "copy/m1/p=B")
+	f.requireImport("night/m0 --job-id=j", "A")
+	f.requireRefusal("copy/m0 copy/m1 --job-id=j --keep-going", `m0/p.*ambiguous`, "A")
+	f.requireImport("copy/m0 copy/m1 --job-id=j --skip-ambiguous", "AB")
+	f.writeFiles("edited/m0/p=A", "edited/m1/p=C")
+	f.requireRefusal("edited/m0 edited/m1 --job-id=j --skip-ambiguous", `may have changed`, "AB")
 }
 
 func testImportHardLinks(f importFixture) {
