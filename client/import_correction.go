@@ -23,13 +23,30 @@ func (f *plannedFile) hasConflictByName() bool {
 }
 
 // checkMovedCorrections puts a moved file in conflict if it is a correction and other bytes have superseded its record.
-// Any other such file is a duplicate, because those bytes may be a new file at its former path.
+// Any other such file is a duplicate, because those bytes may be a new file at its former path. They are if that file is listed too.
 func checkMovedCorrections(files []*plannedFile) {
-	for _, file := range files {
-		if file.IsCorrection && file.isSaved() && file.check.SupersededByOffset != nil {
-			file.check.State, file.result.MovedFrom = api.ImportCheck_STATE_CONFLICT, ""
+	superseded := selectFiles(files, func(f *plannedFile) bool { return f.IsCorrection && f.isSaved() && f.check.SupersededByOffset != nil })
+	if len(superseded) == 0 {
+		return
+	}
+	listedOffsets, latestOffsetsByOrigin := make(map[uint64]bool), make(map[uint64]uint64)
+	for _, file := range selectFiles(files, (*plannedFile).hasOwnRecord) {
+		offset, origin := file.check.Result.GetOffset(), getOriginOffset(file.check)
+		listedOffsets[offset], latestOffsetsByOrigin[origin] = true, max(latestOffsetsByOrigin[origin], offset)
+	}
+	for _, file := range superseded {
+		if check := file.check; !listedOffsets[*check.SupersededByOffset] && latestOffsetsByOrigin[getOriginOffset(check)] == check.Result.GetOffset() {
+			check.State, file.result.MovedFrom = api.ImportCheck_STATE_CONFLICT, ""
 		}
 	}
+}
+
+// hasOwnRecord reports whether the record of the file's check has its bytes, or is an earlier version of it.
+func (f *plannedFile) hasOwnRecord() bool {
+	if f.check.Result == nil {
+		return false
+	}
+	return f.check.State != api.ImportCheck_STATE_CONFLICT || f.hasKnownID() || !f.hasConflictByName() && !f.hasOtherFileAtLastPath(f.check)
 }
 
 // acceptCorrections turns the conflict of each correction into a missing file, which supersedes the file's earlier records.

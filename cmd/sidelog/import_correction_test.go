@@ -19,6 +19,7 @@ func TestImportCorrectionOrigin(t *testing.T) {
 		"ListedAfterMove":   testImportCorrectionListedAfterMove,
 		"RotatedWithID":     testImportCorrectionBesideRotatedID,
 		"BothVersions":      testImportCorrectionBesideOtherVersion,
+		"EditedVersion":     testImportCorrectionBesideEditedVersion,
 		"TwoCorrections":    testImportTwoCorrectionsOfOneOrigin,
 		"FormerInode":       testImportCorrectionWithFormerInode,
 		"FormerInodeShared": testImportCorrectionWithFormerInodeOfSharedName,
@@ -129,13 +130,6 @@ func testImportStatusOfMovedID(f importFixture) {
 	knownbug.ExpectFailure(f.t, "`import-status` reports a conflict for a moved file with an added `id` after a correction at its former path", violation)
 }
 
-func (f importFixture) compareRecordCount(expectedCount uint64) error {
-	if recordCount := f.getGroupStatus(f.group).NextOffset; recordCount != expectedCount {
-		return fmt.Errorf("the group has %d records, expected %d", recordCount, expectedCount)
-	}
-	return nil
-}
-
 func testImportCorrectionAfterTwoRotations(f importFixture) {
 	f.writeFiles("p=A")
 	f.requireImport("p --job-id=j", "A")
@@ -144,8 +138,16 @@ func testImportCorrectionAfterTwoRotations(f importFixture) {
 	f.requireImport("p --job-id=j --correct="+f.root+"/p", "AB")
 	f.rename("p", "r")
 	f.requireImport("q r --job-id=j", "AB")
-	f.run(f.buildArgs("q r --job-id=j --correct=" + f.root + "/q --correct=" + f.root + "/r")...)
-	knownbug.ExpectFailure(f.t, "`--correct` saves an unchanged, rotated file again", f.compareRecordCount(2))
+	f.requireImport("q r --job-id=j --correct="+f.root+"/q --correct="+f.root+"/r", "AB")
+}
+
+func testImportCorrectionBesideEditedVersion(f importFixture) {
+	f.correctFromOtherDirectory()
+	f.rename("v1", "old")
+	f.writeFiles("v2/p=C")
+	for range 2 {
+		f.requireImport("old v2 --job-id=j --correct="+f.root+"/old/p --correct="+f.root+"/v2/p", "ABC")
+	}
 }
 
 func testImportCorrectionListedAfterMove(f importFixture) {
@@ -155,7 +157,12 @@ func testImportCorrectionListedAfterMove(f importFixture) {
 	f.requireImport("old --job-id=j", "A")
 	f.writeFiles("a/p=B")
 	f.requireImport("a --job-id=j --correct="+f.root+"/a/p", "AB")
-	f.remove("a")
-	f.run(f.buildArgs("old --job-id=j --correct=" + f.root + "/old/p")...)
-	knownbug.ExpectFailure(f.t, "`--correct` can report a moved file's superseded bytes as a duplicate", f.compareRecordCount(3))
+	f.rename("a/p", "q")
+	f.requireImport("old q --job-id=j --correct="+f.root+"/old/p", "AB")
+	f.remove("q")
+	f.writeFiles("sibling/p=C")
+	f.requireRefusal("old sibling --job-id=j --correct="+f.root+"/old/p", `sibling/p.*may have changed`, "AB")
+	for range 2 {
+		f.requireImport("old --job-id=j --correct="+f.root+"/old/p", "ABA")
+	}
 }

@@ -98,7 +98,7 @@ func (q ImportQuery) check(findAny keyFinder) (*pb.KeyRecord, *api.ImportCheck) 
 	}
 	key, state, reason := q.decide(findAny, byName, bySource)
 	if state == api.ImportCheck_STATE_OTHER_SOURCE && q.File.IsCorrection() {
-		if latest := q.findOtherVersion(find, key); latest != nil {
+		if latest := q.findLaterCorrection(find, key); latest != nil {
 			key, state, reason = q.decideChange(latest)
 		}
 	}

@@ -74,7 +74,7 @@ func (q ImportQuery) findByFormerLocation(find keyFinder) *pb.KeyRecord {
 func (q ImportQuery) describeLocation(find keyFinder, saved *pb.KeyRecord, check *api.ImportCheck) {
 	if saved != nil && q.File.EntryFingerprint != 0 {
 		check.LastLocation, check.LacksLocation = q.findLastLocation(find, saved), q.lacksLocation(find, saved)
-		if latest := q.findOtherVersion(find, saved); latest != nil && check.State == api.ImportCheck_STATE_OTHER_SOURCE {
+		if latest := q.findLaterCorrection(find, saved); latest != nil && check.State == api.ImportCheck_STATE_OTHER_SOURCE {
 			check.SupersededByOffset = new(latest.Result.GetOffset())
 		}
 		if q.findSupersedingCorrection(find, saved) != nil {
@@ -89,6 +89,26 @@ func (q ImportQuery) findOtherVersion(find keyFinder, saved *pb.KeyRecord) *pb.K
 		return nil
 	}
 	if latest := q.findLatestVersion(find, saved); !bytes.Equal(latest.Digest, q.Digest) {
+		return latest
+	}
+	return nil
+}
+
+// findLaterCorrection is findOtherVersion, but also finds a correction that has the file's name and the source of saved, and another original offset.
+// An importer saves such a correction if it sees the file of saved at its last path. Under a shared name it counts as another file.
+func (q ImportQuery) findLaterCorrection(find keyFinder, saved *pb.KeyRecord) *pb.KeyRecord {
+	if latest := q.findOtherVersion(find, saved); latest != nil {
+		return latest
+	}
+	source := saved.GetImportFile().GetSource()
+	if q.JobID == "" || q.File.NameIsId || q.File.SharesName || len(source) == 0 || !bytes.Equal(saved.Digest, q.Digest) {
+		return nil
+	}
+	atSource := find(deriveKey(keyKindImportSource, q.JobID, source))
+	if file := atSource.GetImportFile(); !file.IsCorrection() || !bytes.Equal(file.Name, q.File.Name) || atSource.Result.GetOffset() <= q.findLatestVersion(find, saved).Result.GetOffset() {
+		return nil
+	}
+	if latest := q.findLatestVersion(find, atSource); !bytes.Equal(latest.Digest, q.Digest) {
 		return latest
 	}
 	return nil
