@@ -288,13 +288,14 @@ func (r *groupRestorer) fillGroup(ctx context.Context, status *api.GroupStatus) 
 		// With a marker, the retention takes effect just before the last step.
 		err = fmt.Errorf("group %s was truncated to offset %d during its restore; delete it and restore again", status.Group, status.FirstOffset)
 	}
+	// The keys can need a later cluster version. Below version 4 the group meanwhile accepts fences, which must exceed the saved epoch.
+	if err == nil {
+		err = r.restoreSettings(ctx)
+	}
 	if err == nil && !r.usesMarker {
 		if err = r.restoreKeys(ctx); err == nil {
 			err = r.checkRecoveredKeys(ctx)
 		}
-	}
-	if err == nil {
-		err = r.restoreSettings(ctx)
 	}
 	if err == nil {
 		err = r.finishRestore(ctx)

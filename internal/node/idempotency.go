@@ -198,6 +198,9 @@ func (n *Node) CheckImport(ctx context.Context, request *api.CheckImportRequest)
 	if err != nil {
 		return nil, err
 	}
+	if status.Restore != nil && !status.Restore.Finished {
+		return nil, api.Refusedf(api.Code_CODE_CONFLICT, "group %q is being restored, so it may still lack the records of saved files; wait for `sidelog restore`, or rerun it if it was interrupted", status.Group)
+	}
 	return &api.CheckImportResponse{Files: checks, MaxRecordBytes: uint64(n.config.MaxRecordBytes), Status: status, ClusterVersion: n.GetClusterVersion()}, nil
 }
 
