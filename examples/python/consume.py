@@ -2,6 +2,7 @@
 
 import argparse
 import base64
+import filecmp
 import json
 import os
 import sys
@@ -46,16 +47,20 @@ class Consumer:
         raise IncompleteRead(line)
 
     def save_record(self, record: dict[str, Any]) -> None:
-        """Is idempotent, because a crash before save_cursor repeats the record."""
+        """Is idempotent, because a crash before save_cursor repeats the record. It never replaces a file that has other bytes."""
         path = self.output_directory / f"{record['offset']:020}"
-        with path.with_suffix(".partial").open("wb") as file:
+        partial_path = path.with_suffix(".partial")
+        with partial_path.open("wb") as file:
             if record["sideloaded"]:
                 self.group.run_with_retries(lambda: self.download_remainder(record, file))
             else:
                 file.write(base64.b64decode(record["data"]))
             file.flush()
             os.fsync(file.fileno())
-        path.with_suffix(".partial").replace(path)
+        if path.exists() and not filecmp.cmp(partial_path, path, shallow=False):
+            partial_path.unlink()
+            raise FileExistsError(f"{path} differs from the record at offset {record['offset']} and may be from an earlier group; use another output_directory")
+        partial_path.replace(path)
 
     def download_remainder(self, record: dict[str, Any], file: BinaryIO) -> None:
         headers = {"Range": f"bytes={file.tell()}-"}

@@ -196,6 +196,45 @@ func TestConsumerSyncsUnreadableParentDirectory(t *testing.T) {
 	require.Equal(t, "is_parent_synced True\n0\n", string(output))
 }
 
+// singleRecordProgram runs consume.py on a mock group whose only record has the bytes of sys.argv[2].
+const singleRecordProgram = `
+import base64, contextlib, io, json, sys
+import consume
+record = {"offset": 0, "sideloaded": False, "data": base64.b64encode(sys.argv[2].encode()).decode()}
+page = {"records": [record], "next_from": 1, "next_offset": 1, "sealed": True}
+consume.Group.request_json = lambda *_, **__: {"cursors": {}, "first_offset": 0}
+consume.Group.open_response = lambda *_, **__: contextlib.nullcontext(io.BytesIO(json.dumps(page).encode() + b"\n"))
+sys.argv[1:] = ["--cursor", "copier", "files", sys.argv[1]]
+consume.main()
+`
+
+func TestRestartedConsumerKeepsFileWithOtherBytes(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		devtest.SkipUnlessCI(t, "python3 is not installed")
+	}
+	outputDirectory := t.TempDir()
+	runConsumer := func(data string) (string, error) {
+		output, err := exec.Command("python3", "-B", "-c", singleRecordProgram, outputDirectory, data).Output()
+		return string(output), err
+	}
+	for range 2 {
+		cursors, err := runConsumer("old")
+		require.NoError(t, err)
+		require.Equal(t, "0\n1\n", cursors)
+	}
+	cursors, err := runConsumer("new")
+	var exitError *exec.ExitError
+	require.ErrorAs(t, err, &exitError)
+	require.Contains(t, string(exitError.Stderr), "differs from the record at offset 0")
+	require.Equal(t, "0\n", cursors)
+	paths, err := filepath.Glob(filepath.Join(outputDirectory, "*"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	require.Equal(t, "old", string(content))
+}
+
 // replacedGroupProgram opens the group "files" at --addr, prints a line, and waits for the file sys.argv[3].
 // It then appends at the address in that file, and prints the error code.
 const replacedGroupProgram = `
