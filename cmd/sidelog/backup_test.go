@@ -208,6 +208,19 @@ func TestBackupGenerations(t *testing.T) {
 			sh.requireFailure("does not exist", "group", "status", "team.deleted")
 			sh.requireFailure("it is not in generation 2", "restore", directory, "team.deleted")
 		},
+		"the parent of a link is that of its target": func(t *testing.T, sh shell, directory string) {
+			sh.run("group", "create", "linked")
+			sh.withInput("record").run("append", "linked")
+			require.NoError(t, os.MkdirAll(filepath.Join(directory, "releases/7"), 0o755))
+			require.NoError(t, os.Symlink("releases/7", filepath.Join(directory, "current")))
+			require.NoError(t, os.Mkdir(filepath.Join(directory, "out"), 0o755))
+			sh.run("read", "linked", "--output-dir", directory+"/current/../out")
+			require.Empty(t, listFiles(t, directory, "out/*"))
+			require.Equal(t, "record", readFile(t, filepath.Join(directory, "releases/out/00000000000000000000")))
+			sh.run("backup", directory+"/current/../backup", "linked")
+			require.NoDirExists(t, filepath.Join(directory, "backup"))
+			sh.run("restore", filepath.Join(directory, "releases/backup"), "linked", "--as", "linked.restored")
+		},
 		"a URL is not a directory": func(t *testing.T, sh shell, directory string) {
 			sh.run("group", "create", "url")
 			for _, args := range [][]string{

@@ -33,6 +33,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/localpath"
 )
 
 const (
@@ -57,7 +58,7 @@ func NewDirectory(fs vfs.FS, path string) (*Directory, error) {
 	if err := localfile.ValidatePath(path); err != nil {
 		return nil, fmt.Errorf("invalid backup directory: %w", err)
 	}
-	return &Directory{fs: fs, path: path}, nil
+	return &Directory{fs: fs, path: localpath.CleanDirectory(path)}, nil
 }
 
 func (d *Directory) joinPath(elements ...string) string {
@@ -80,7 +81,7 @@ func (d *Directory) createLayout() error {
 	if err != nil {
 		return err
 	}
-	path, err := filepath.Abs(d.path)
+	path, err := localpath.MakeAbsolute(d.path)
 	if err := errors.Join(err, file.Close(), d.syncDirectory(d.path)); err != nil {
 		return err
 	}

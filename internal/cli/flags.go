@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/localpath"
 )
 
 // commandLineOnly is the annotation of a flag that applyEnvironment skips.
@@ -68,17 +70,34 @@ func ignoreEnvironment(flags *pflag.FlagSet, name string) {
 	flag.Annotations, flag.Usage = map[string][]string{commandLineOnly: {"true"}}, flag.Usage+" (not read from the environment)"
 }
 
-// validateDirectoryFlags refuses a URL in --dir and --*-dir, which would create a local directory such as "s3:".
-func validateDirectoryFlags(flags *pflag.FlagSet) error {
+// resolveDirectoryFlags applies resolveDirectoryFlag to --dir and --*-dir.
+func resolveDirectoryFlags(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.Visit(func(flag *pflag.Flag) {
-		if path := flag.Value.String(); path != "" && (flag.Name == "dir" || strings.HasSuffix(flag.Name, "-dir")) {
-			if err := localfile.ValidatePath(path); err != nil {
+		if flag.Value.String() != "" && (flag.Name == "dir" || strings.HasSuffix(flag.Name, "-dir")) {
+			if err := resolveDirectoryFlag(flag); err != nil {
 				errs = append(errs, fmt.Errorf("invalid --%s: %w", flag.Name, err))
 			}
 		}
 	})
 	return errors.Join(errs...)
+}
+
+// resolveDirectoryFlag refuses a URL, which would create a local directory such as "s3:".
+// It resolves a symbolic link before "..", which filepath.Join would remove.
+func resolveDirectoryFlag(flag *pflag.Flag) error {
+	path := flag.Value.String()
+	resolvedPath, lexicalPath := localpath.CleanDirectory(path), filepath.Clean(path)
+	if err := localfile.ValidatePath(path); err != nil || resolvedPath == lexicalPath {
+		return err
+	}
+	// An earlier release kept its store in lexicalPath. The node must not start on an empty directory instead.
+	if lexicalInfo, err := os.Stat(lexicalPath); err == nil && flag.Name == "dir" {
+		if resolvedInfo, _ := os.Stat(resolvedPath); !os.SameFile(lexicalInfo, resolvedInfo) {
+			return fmt.Errorf("%q is %q, but earlier releases used %q, which exists; pass one of those two paths", path, resolvedPath, lexicalPath)
+		}
+	}
+	return flag.Value.Set(resolvedPath)
 }
 
 // sizeValue is a flag that holds a number of bytes. 64MiB and 64m are 64 << 20;

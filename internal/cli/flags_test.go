@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -97,4 +98,33 @@ func TestCommandLineOverridesVariableOfExcludedFlag(t *testing.T) {
 			require.Equal(t, test.isApplied, command.Flags().Changed(test.flagName))
 		})
 	}
+}
+
+func TestDirectoryFlagResolvesLinkBeforeParent(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for _, directory := range []string{"releases/7", "data"} {
+		require.NoError(t, os.MkdirAll(directory, 0o755))
+	}
+	require.NoError(t, os.Symlink("releases/7", "current"))
+	resolveFlag := func(name, path string) (string, error) {
+		flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+		value := flags.String(name, "", "")
+		require.NoError(t, flags.Set(name, path))
+		err := resolveDirectoryFlags(flags)
+		return *value, err
+	}
+	for _, test := range []struct{ name, path, expectedPath string }{
+		{"output-dir", "current/../data", "releases/data"},
+		{"output-dir", "missing/../current/../data", "releases/data"},
+		{"cert-dir", "current/missing/../../certs", "releases/certs"},
+		{"dir", "current/../store", "releases/store"},
+		{"dir", "current/../../data", "data"},
+		{"dir", "releases/../data/", "releases/../data/"},
+	} {
+		path, err := resolveFlag(test.name, test.path)
+		require.NoError(t, err, test)
+		require.Equal(t, test.expectedPath, path, test)
+	}
+	_, err := resolveFlag("dir", "current/../data")
+	require.ErrorContains(t, err, `earlier releases used "data"`)
 }

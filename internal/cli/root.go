@@ -43,7 +43,7 @@ func newRootCommand() *cobra.Command {
 			if err := applyEnvironment(command.Flags()); err != nil {
 				return err
 			}
-			return validateDirectoryFlags(command.Flags())
+			return resolveDirectoryFlags(command.Flags())
 		},
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {

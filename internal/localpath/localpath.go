@@ -14,7 +14,12 @@ const separator = string(filepath.Separator)
 
 // Clean is filepath.Clean that first resolves a symbolic link before "..". It returns
 // path unchanged if an element before ".." is no accessible directory, so that opening it fails.
-func Clean(path string) string {
+func Clean(path string) string { return cleanPath(path, false) }
+
+// CleanDirectory is Clean for an argument of os.MkdirAll: a missing element before ".." counts as a directory.
+func CleanDirectory(path string) string { return cleanPath(path, true) }
+
+func cleanPath(path string, allowsMissing bool) string {
 	if !strings.Contains(path, "..") {
 		return filepath.Clean(path)
 	}
@@ -25,10 +30,11 @@ func Clean(path string) string {
 	for element := range strings.SplitSeq(path, separator) {
 		if element == ".." {
 			info, err := os.Lstat(cleaned)
+			isMissing := errors.Is(err, fs.ErrNotExist)
 			if err == nil && info.Mode()&fs.ModeSymlink != 0 {
 				cleaned, err = filepath.EvalSymlinks(cleaned)
 			}
-			if _, statError := os.Stat(cleaned + separator + element); err != nil || statError != nil {
+			if _, statError := os.Stat(cleaned + separator + element); (err != nil || statError != nil) && (!isMissing || !allowsMissing) {
 				return path
 			}
 		}
