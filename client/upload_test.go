@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
@@ -54,6 +55,23 @@ func testUploadSizes(t *testing.T, f *fixture) {
 		f.requireRecord(group, f.append(group, string(data)).Offset, data)
 	}
 	require.EqualValues(t, 9, f.getStatus(group).SideFileCount)
+}
+
+func TestConcurrentUploadStreams(t *testing.T) {
+	f := startFixture(t, devcluster.Config{})
+	group, offsets := f.createGroup(), make([]uint64, 8)
+	var uploads errgroup.Group
+	for index := range offsets {
+		uploads.Go(func() error {
+			result, err := group.UploadStream(f.ctx, bytes.NewReader(generateData(byte(index), 1<<20)))
+			offsets[index] = result.Offset
+			return err
+		})
+	}
+	require.NoError(t, uploads.Wait())
+	for index, offset := range offsets {
+		f.requireRecord(group, offset, generateData(byte(index), 1<<20))
+	}
 }
 
 func testUploadFailingSource(t *testing.T, f *fixture) {

@@ -21,4 +21,5 @@ Six of these tests, run together at a load average of 95 to 213:
 **Fix.** `startBudgetCluster` skips a race build. Its tests run in CI's first step, with unchanged limits and workloads.
 The race step passes `-cpu 6`, and both steps run fewer packages at once.
 
-**Cost.** The race detector no longer sees the Go client under these loads. It still runs the tests of `client`.
+**Cost.** The race detector no longer sees the Go client under these loads. An independent model reviewer found no product function that
+only those 26 tests reach in their process. `client.TestConcurrentUploadStreams` keeps concurrent uploads under the detector.
