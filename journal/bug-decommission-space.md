@@ -19,6 +19,15 @@ An independent model tester of placement fixes found the first two bugs on real 
 - **Open:** this is bin packing, and the attempts are a heuristic. Replicas of 300, 300, 200, 200 and 200 MiB are refused for two nodes with room for 610 MiB each. An exact search takes
   exponential time under the controller's lock, and was not tried. `TestDecommissioningWithOneFittingAssignmentIsAccepted` is expected to fail.
 
+## A decommissioning stalled beside a down node of its zone
+
+- **Found by** an independent model reviewer of the previous fix, on real processes.
+- **Showed:** the request was accepted, a group of 3 replicas moved to the only receiver of a group of 5, and the node never finished.
+- **Cause:** both assignments lowered the zone spread, so both groups waited for the down node, and no target reserved their room. The sweep's `repairTarget` then ignored the packing.
+- **Fix:** a waiting group is repaired only while the other waiting replicas count as planned on their receivers. Skipping its repair would have delayed the replacement of a lost member.
+- **Limit:** that room is not reserved against the repairs of other groups, or against balancing.
+- **Tests:** `TestGroupKeepsItsOnlyReceiverWhileItWaitsForItsZone` and `TestGroupThatWaitsForItsZoneReplacesAnotherMember`.
+
 ## A sweep missed a copy that had just finished
 
 - **Found by** a model developer, in 1 of 1,000 seeds of the simulation of two decommissionings. It was not seen on real processes.

@@ -234,10 +234,12 @@ func (c *Controller) sweep() {
 		g.releaseFinishedCopy()
 		g.addPlannedBytes()
 	}
-	c.planDecommissionings()
+	waitingGroups := c.planDecommissionings()
 	for _, g := range c.sweepOrder {
 		c.completeTarget(g)
-		c.repairTarget(g)
+		if !waitingGroups[g] {
+			c.repairTarget(g)
+		}
 		c.countGroup(g)
 		if !g.delayed && !g.isSettled() {
 			c.queue.enqueue(g)

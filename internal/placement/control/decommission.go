@@ -119,7 +119,8 @@ func (c *Controller) checkRoomWithout(leaving *store) error {
 
 // planDecommissionings replaces the decommissioning stores in all targets at once, as far as their replicas fit.
 // The catalog stores the targets, so their room stays reserved under the next meta leader.
-func (c *Controller) planDecommissionings() {
+// It returns the groups that wait for their receivers. repairTarget would give one of them the room of another.
+func (c *Controller) planDecommissionings() (waitingGroups map[*group]bool) {
 	replicas := c.packAcceptedReplicas()
 	for _, replica := range replicas {
 		c.repairTarget(replica.group)
@@ -128,16 +129,40 @@ func (c *Controller) planDecommissionings() {
 		return !slices.Contains(replica.group.getTargetStores(), replica.leaving)
 	})
 	if _, oversized := c.packReplicas(remaining, nil); len(oversized) == 0 {
-		return
+		return nil
 	}
 	for _, replica := range replicas {
 		c.setTarget(replica.group, replica.formerTarget)
 	}
+	var waiting []packedReplica
 	for _, replica := range replicas {
 		isOtherStore := func(storeID uint64) bool { return storeID != replica.receiverID }
 		// Without a target, the group waits for a store that would keep its zone spread.
 		if target := c.allocator.ReplaceExcluding(replica.group.target, replica.leaving.record.Id, isOtherStore); target != nil {
 			c.setTarget(replica.group, target)
+		} else {
+			waiting = append(waiting, replica)
 		}
 	}
+	return c.repairWaitingGroups(waiting)
+}
+
+// repairWaitingGroups calls repairTarget for the group of each replica, while the other replicas
+// count in the plannedBytes of their receivers. It returns those groups.
+func (c *Controller) repairWaitingGroups(waiting []packedReplica) map[*group]bool {
+	for _, replica := range waiting {
+		c.stores[replica.receiverID].plannedBytes += replica.group.sizeBytes
+	}
+	groups := map[*group]bool{}
+	for _, replica := range waiting {
+		g, receiver := replica.group, c.stores[replica.receiverID]
+		receiver.plannedBytes -= g.sizeBytes
+		c.repairTarget(g)
+		receiver.plannedBytes += g.sizeBytes
+		groups[g] = true
+	}
+	for _, replica := range waiting {
+		c.stores[replica.receiverID].plannedBytes -= replica.group.sizeBytes
+	}
+	return groups
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
@@ -175,6 +176,46 @@ func TestZonePreferenceLeavesAGroupItsOnlyReceiver(t *testing.T) {
 	require.NoError(t, s.setState(s.nodes[2], api.NodeState_NODE_STATE_DECOMMISSIONING))
 	s.requireDecommissioned(s.nodes[2])
 	s.requireConverged()
+}
+
+// newWaitingDecommissioning decommissions nodes[2] while another node of its zone is down. The last node is the only
+// receiver of the group of 5 replicas, and the only one that keeps the zone spread of the other group. It has room for one.
+func newWaitingDecommissioning(t *testing.T) *simulation {
+	s := newDecommissioningSimulation(t, 400)
+	s.addReceiver("0", 6000)
+	s.addReceiver("3", 300)
+	s.run(2 * time.Second)
+	groupID, err := s.controller.CreateGroup("five", 5)
+	require.NoError(t, err)
+	s.run(time.Second)
+	s.growGroup(groupID, 200<<20)
+	stopped := s.addReceiver("2", 100)
+	s.run(2 * time.Second)
+	s.setUp(stopped, false)
+	s.run(6 * time.Second)
+	s.addReceiver("3", 500)
+	s.run(2 * time.Second)
+	require.NoError(t, s.setState(s.nodes[2], api.NodeState_NODE_STATE_DECOMMISSIONING))
+	return s
+}
+
+func TestGroupKeepsItsOnlyReceiverWhileItWaitsForItsZone(t *testing.T) {
+	t.Parallel()
+	s := newWaitingDecommissioning(t)
+	s.run(s.controller.deadAfter)
+	s.requireDecommissioned(s.nodes[2])
+}
+
+func TestGroupThatWaitsForItsZoneReplacesAnotherMember(t *testing.T) {
+	t.Parallel()
+	s := newWaitingDecommissioning(t)
+	s.run(2 * time.Second)
+	g, lost := s.controller.groupsByName["five"], s.nodes[4]
+	s.setUp(lost, false)
+	s.controller.editStore(s.controller.stores[lost.status.StoreId], func(record *metapb.Store) { record.State = api.NodeState_NODE_STATE_DECOMMISSIONED })
+	s.run(2 * time.Second)
+	require.Contains(t, g.target, s.nodes[2].status.StoreId)
+	require.NotContains(t, g.target, lost.status.StoreId)
 }
 
 func TestSweepCountsACopyThatHasJustFinished(t *testing.T) {
