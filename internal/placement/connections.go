@@ -126,6 +126,26 @@ func (p *connectionPool) reconnect(ctx context.Context, address string) {
 	channel.WaitForStateChange(ctx, connectivity.TransientFailure)
 }
 
+// waitForConnection reports whether the channel of address is ready within probeTimeout. The handshakes continue
+// afterwards, whereas a probe that times out because of them can make recheckAfterCall close the new connection.
+func (p *connectionPool) waitForConnection(ctx context.Context, address string) bool {
+	channel, err := p.getChannel(address)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	for {
+		state := channel.GetState()
+		if state != connectivity.Idle && state != connectivity.Connecting {
+			return state == connectivity.Ready
+		}
+		if channel.Connect(); !channel.WaitForStateChange(ctx, state) {
+			return false
+		}
+	}
+}
+
 func (p *connectionPool) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -123,6 +123,9 @@ func (s *Service) countReachableStores(ctx context.Context, storeIDs []uint64) (
 			return isOwn
 		}
 		s.connections.reconnect(ctx, address)
+		if !s.connections.waitForConnection(ctx, address) {
+			return false
+		}
 		identity, _ := s.probe(ctx, address, &metapb.ProbeRequest{}) // nil if unreachable
 		return identity.GetStoreId() == storeID
 	}) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // mockVoters serves the stores 1 to voterCount, which are healthy voters of the meta group. Store 1 leads it.
@@ -51,6 +53,23 @@ func (m *mockVoters) CountReachableStores(ctx context.Context, request *metapb.C
 	return &metapb.CountReachableStoresResponse{StoreCount: uint32(len(reachedIDs))}, nil
 }
 
+// serveInMemory returns a pool whose connections all reach peer, and take dialDuration to open.
+func serveInMemory(t *testing.T, peer metapb.PeerServer, dialDuration time.Duration) *connectionPool {
+	listener, server := bufconn.Listen(64<<10), grpc.NewServer()
+	metapb.RegisterPeerServer(server, peer)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	pool := newConnectionPool([]grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			wakeup.Sleep(ctx, dialDuration)
+			return listener.DialContext(ctx)
+		}),
+	})
+	t.Cleanup(pool.close)
+	return pool
+}
+
 // checkLeaderIsSafeToStop returns the answer for store 1, on a simulated clock.
 func (m *mockVoters) checkLeaderIsSafeToStop(t *testing.T) (response *api.CheckSafeToStopResponse) {
 	synctest.Test(t, func(t *testing.T) {
@@ -59,15 +78,7 @@ func (m *mockVoters) checkLeaderIsSafeToStop(t *testing.T) (response *api.CheckS
 			storeIDs = append(storeIDs, index+1)
 		}
 		m.config, m.startTime = catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, storeIDs), time.Now()
-		listener, server := bufconn.Listen(64<<10), grpc.NewServer()
-		metapb.RegisterPeerServer(server, m)
-		go func() { _ = server.Serve(listener) }()
-		defer server.Stop()
-		s := &Service{node: leadingNode{mockNode{}}, catalog: catalog.New(), connections: newConnectionPool([]grpc.DialOption{
-			grpc.WithTransportCredentials(insecure.NewCredentials()),
-			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }),
-		})}
-		defer s.connections.close()
+		s := &Service{node: leadingNode{mockNode{}}, catalog: catalog.New(), connections: serveInMemory(t, m, 0)}
 		controller := control.New(s.catalog, m.config, time.Minute, m.startTime)
 		for _, storeID := range storeIDs {
 			controller.AddFounderAddress(storeID, fmt.Sprint("node", storeID))
@@ -104,6 +115,41 @@ func TestSafeToStopNeedsAConnectedMajority(t *testing.T) {
 			response := c.voters.checkLeaderIsSafeToStop(t)
 			require.Equal(t, c.expectedCause == "", response.Safe, response.Reason)
 			require.Contains(t, response.Reason, c.expectedCause)
+		})
+	}
+}
+
+// slowPeer is store 2 at the address node2. It answers a probe after 300 ms.
+type slowPeer struct {
+	metapb.UnimplementedPeerServer
+	interruptedCount atomic.Int32
+}
+
+func (p *slowPeer) Probe(ctx context.Context, _ *metapb.ProbeRequest) (*metapb.Identity, error) {
+	if !wakeup.Sleep(ctx, 300*time.Millisecond) {
+		p.interruptedCount.Add(1)
+	}
+	return &metapb.Identity{StoreId: 2, Address: "node2"}, nil
+}
+
+// A probe that times out closes its connection if the name has another IP address, so each retry would time out too.
+func TestProbeTimeoutOfALinkExcludesTheHandshakes(t *testing.T) {
+	for dialDuration, expectedCounts := range map[time.Duration][]uint32{
+		900 * time.Millisecond:  {1, 1},
+		1900 * time.Millisecond: {0, 1},
+		time.Hour:               {0, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			peer := &slowPeer{}
+			s := &Service{node: mockNode{peerAddress: "node2"}, connections: serveInMemory(t, peer, dialDuration)}
+			for _, expectedCount := range expectedCounts {
+				startTime := time.Now()
+				require.Equal(t, expectedCount, s.countReachableStores(t.Context(), []uint64{2}), "dialDuration=%v", dialDuration)
+				if expectedCount == 0 {
+					require.Equal(t, probeTimeout, time.Since(startTime), "dialDuration=%v", dialDuration)
+				}
+			}
+			require.Zero(t, peer.interruptedCount.Load(), "dialDuration=%v", dialDuration)
 		})
 	}
 }
