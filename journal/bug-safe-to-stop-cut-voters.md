@@ -7,5 +7,6 @@
   connected pairwise, in both directions. One voter that reaches a majority is not enough, because the others reject it if their logs are longer.
 - **Cost:** two probes for each pair of nodes that share such a group. Failed probes are repeated for 5 s, so that refusal is slow. A link that takes over 1 s for a probe counts as cut.
 - **Tests:** `TestSafeToStopNeedsAConnectedMajority`.
-- **Open until the upgrade:** release 9e0eb49 cannot be asked to probe. Its links to upgraded nodes are probed from their side. Refusing the others would block every rolling
-  upgrade. `TestSafeToStopSeesACutLinkBetweenNodesOfThePreviousRelease` is expected to fail.
+- **Open until the upgrade:** release 9e0eb49 cannot be asked to probe. Upgraded nodes probe it, but each direction dials its own session. An independent model reviewer
+  showed on real processes that the command approves the leader if only the earlier release's connections are dropped. Refusing every link that cannot be probed would block
+  each rolling upgrade. `TestSafeToStopSeesACutLinkFromANodeOfThePreviousRelease` is expected to fail.

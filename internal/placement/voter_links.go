@@ -84,7 +84,7 @@ func (s *Service) describeDisconnectedGroups(ctx context.Context, verdicts []hea
 }
 
 // probeLink reports whether the store at sourceAddress reaches l.targetID. A release before
-// cluster version 4 cannot tell, so only a probe in the other direction covers its links.
+// cluster version 4 cannot tell, so its outgoing links count as working.
 func (s *Service) probeLink(ctx context.Context, l link, sourceAddress string) bool {
 	peer, err := s.connections.getPeer(sourceAddress)
 	if err != nil {

@@ -154,11 +154,17 @@ func TestProbeTimeoutOfALinkExcludesTheHandshakes(t *testing.T) {
 	}
 }
 
-func TestSafeToStopSeesACutLinkBetweenNodesOfThePreviousRelease(t *testing.T) {
-	voters := &mockVoters{voterCount: 3, cutLinks: [][2]uint64{{2, 3}, {3, 2}}, release3IDs: []uint64{2, 3}}
-	var violation error
-	if voters.checkLeaderIsSafeToStop(t).Safe {
-		violation = errors.New("node1 is safe to stop, although node2 and node3 cannot reach each other")
+func TestSafeToStopSeesACutLinkFromANodeOfThePreviousRelease(t *testing.T) {
+	for name, voters := range map[string]*mockVoters{
+		"to the previous release": {voterCount: 3, cutLinks: [][2]uint64{{2, 3}, {3, 2}}, release3IDs: []uint64{2, 3}},
+		"to an upgraded node":     {voterCount: 3, cutLinks: [][2]uint64{{2, 3}}, release3IDs: []uint64{2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var violation error
+			if voters.checkLeaderIsSafeToStop(t).Safe {
+				violation = errors.New("node1 is safe to stop, although node2 cannot reach node3")
+			}
+			knownbug.ExpectFailure(t, "`safe-to-stop` misses that a node of release 9e0eb49 cannot connect to another", violation)
+		})
 	}
-	knownbug.ExpectFailure(t, "`safe-to-stop` misses a cut link between two nodes of release 9e0eb49", violation)
 }
