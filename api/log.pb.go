@@ -445,8 +445,10 @@ type ImportFile struct {
 	LinkIndex uint32 `protobuf:"varint,17,opt,name=link_index,json=linkIndex,proto3" json:"link_index,omitempty"`
 	// For a correction: the offset of the file's first record, if the importer knows it.
 	OriginalOffset *uint64 `protobuf:"varint,18,opt,name=original_offset,json=originalOffset,proto3,oneof" json:"original_offset,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Identifies the file system, within which the fingerprints are unique. A reboot can change it. 0 if it is unknown.
+	FileSystemId  uint64 `protobuf:"fixed64,19,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportFile) Reset() {
@@ -605,12 +607,20 @@ func (x *ImportFile) GetOriginalOffset() uint64 {
 	return 0
 }
 
+func (x *ImportFile) GetFileSystemId() uint64 {
+	if x != nil {
+		return x.FileSystemId
+	}
+	return 0
+}
+
 // ImportLocation holds the fields of ImportFile that say where a file is.
 type ImportLocation struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Source           []byte                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	Fingerprint      uint64                 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	EntryFingerprint uint64                 `protobuf:"fixed64,3,opt,name=entry_fingerprint,json=entryFingerprint,proto3" json:"entry_fingerprint,omitempty"`
+	FileSystemId     uint64                 `protobuf:"fixed64,4,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -662,6 +672,13 @@ func (x *ImportLocation) GetFingerprint() uint64 {
 func (x *ImportLocation) GetEntryFingerprint() uint64 {
 	if x != nil {
 		return x.EntryFingerprint
+	}
+	return 0
+}
+
+func (x *ImportLocation) GetFileSystemId() uint64 {
+	if x != nil {
+		return x.FileSystemId
 	}
 	return 0
 }
@@ -4466,7 +4483,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01B\x12\n" +
 	"\x10_expected_offsetB\x19\n" +
 	"\x17_snapshot_covers_beforeB\x18\n" +
-	"\x16_restored_time_unix_ms\"\x8c\x05\n" +
+	"\x16_restored_time_unix_ms\"\xb2\x05\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
@@ -4492,14 +4509,16 @@ const file_api_log_proto_rawDesc = "" +
 	"\x0ehas_hard_links\x18\x10 \x01(\bR\fhasHardLinks\x12\x1d\n" +
 	"\n" +
 	"link_index\x18\x11 \x01(\rR\tlinkIndex\x12,\n" +
-	"\x0foriginal_offset\x18\x12 \x01(\x04H\x02R\x0eoriginalOffset\x88\x01\x01B\x12\n" +
+	"\x0foriginal_offset\x18\x12 \x01(\x04H\x02R\x0eoriginalOffset\x88\x01\x01\x12$\n" +
+	"\x0efile_system_id\x18\x13 \x01(\x06R\ffileSystemIdB\x12\n" +
 	"\x10_corrects_offsetB\r\n" +
 	"\v_size_bytesB\x12\n" +
-	"\x10_original_offset\"w\n" +
+	"\x10_original_offset\"\x9d\x01\n" +
 	"\x0eImportLocation\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\fR\x06source\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12+\n" +
-	"\x11entry_fingerprint\x18\x03 \x01(\x06R\x10entryFingerprint\"m\n" +
+	"\x11entry_fingerprint\x18\x03 \x01(\x06R\x10entryFingerprint\x12$\n" +
+	"\x0efile_system_id\x18\x04 \x01(\x06R\ffileSystemId\"m\n" +
 	"\x0eStreamPosition\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
 	"\x0fprevious_digest\x18\x02 \x01(\fR\x0epreviousDigest\x12\x16\n" +

@@ -121,6 +121,7 @@ func (m *ImportFile) CloneVT() *ImportFile {
 	r.EntryFingerprint = m.EntryFingerprint
 	r.HasHardLinks = m.HasHardLinks
 	r.LinkIndex = m.LinkIndex
+	r.FileSystemId = m.FileSystemId
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -185,6 +186,7 @@ func (m *ImportLocation) CloneVT() *ImportLocation {
 	r := new(ImportLocation)
 	r.Fingerprint = m.Fingerprint
 	r.EntryFingerprint = m.EntryFingerprint
+	r.FileSystemId = m.FileSystemId
 	if rhs := m.Source; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1714,6 +1716,9 @@ func (this *ImportFile) EqualVT(that *ImportFile) bool {
 	if p, q := this.OriginalOffset, that.OriginalOffset; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.FileSystemId != that.FileSystemId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1737,6 +1742,9 @@ func (this *ImportLocation) EqualVT(that *ImportLocation) bool {
 		return false
 	}
 	if this.EntryFingerprint != that.EntryFingerprint {
+		return false
+	}
+	if this.FileSystemId != that.FileSystemId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3980,6 +3988,14 @@ func (m *ImportFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FileSystemId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FileSystemId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x99
+	}
 	if m.OriginalOffset != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OriginalOffset))
 		i--
@@ -4141,6 +4157,12 @@ func (m *ImportLocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FileSystemId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FileSystemId))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.EntryFingerprint != 0 {
 		i -= 8
@@ -7742,6 +7764,9 @@ func (m *ImportFile) SizeVT() (n int) {
 	if m.OriginalOffset != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OriginalOffset))
 	}
+	if m.FileSystemId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7760,6 +7785,9 @@ func (m *ImportLocation) SizeVT() (n int) {
 		n += 9
 	}
 	if m.EntryFingerprint != 0 {
+		n += 9
+	}
+	if m.FileSystemId != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -10204,6 +10232,16 @@ func (m *ImportFile) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OriginalOffset = &v
+		case 19:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemId", wireType)
+			}
+			m.FileSystemId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FileSystemId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10308,6 +10346,16 @@ func (m *ImportLocation) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.EntryFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemId", wireType)
+			}
+			m.FileSystemId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FileSystemId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -19574,6 +19622,16 @@ func (m *ImportFile) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OriginalOffset = &v
+		case 19:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemId", wireType)
+			}
+			m.FileSystemId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FileSystemId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19675,6 +19733,16 @@ func (m *ImportLocation) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.EntryFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemId", wireType)
+			}
+			m.FileSystemId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FileSystemId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -23,8 +23,9 @@ type plannedFile struct {
 	// index is the file's position in the import's list.
 	index    int
 	identity *api.ImportFile
-	// localID is the zero value until the fingerprints of a local file have been read.
-	localID sourceid.File
+	// localID and fileSystem are zero values until the fingerprints of a local file have been read.
+	localID    sourceid.File
+	fileSystem sourceid.FileSystem
 	// info is the version that the import saves. It is nil until the source has been inspected.
 	info *ObjectInfo
 	// firstListing is set if an earlier ImportFile of the group is the same file.
@@ -199,7 +200,7 @@ func (f *plannedFile) wasMovedFrom(check *api.ImportCheck) bool {
 	}
 	_, err := os.Stat(source)
 	isProven := fingerprint != 0 && (f.hasPathOf(location) || f.localID.ExcludesInodeReuse(saved.SourceVersion))
-	return isProven && errors.Is(err, fs.ErrNotExist) || f.isSameFile(source)
+	return isProven && errors.Is(err, fs.ErrNotExist) && f.hasFileSystemOf(check) || f.isSameFile(source)
 }
 
 // isSameFile reports whether path has the file's inode.

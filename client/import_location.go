@@ -11,7 +11,8 @@ import (
 // A record has one last location. The file with that inode is the record's file, or else the one at that path.
 
 func (f *plannedFile) setFingerprints(id sourceid.File) {
-	f.localID = id
+	f.localID, f.fileSystem = id, sourceid.IdentifyFileSystem(f.Path)
+	f.identity.FileSystemId = f.fileSystem.ID
 	f.identity.Fingerprint, f.identity.EntryFingerprint, f.identity.HasHardLinks = id.Fingerprint, id.EntryFingerprint, id.HasHardLinks
 }
 

@@ -256,7 +256,8 @@ func refuseRecordsOfOtherIDs(files []*plannedFile) {
 
 // isDistinctFrom is false for two listings of one directory entry, as through a bind mount, unless both have an ID.
 func (f *plannedFile) isDistinctFrom(other *plannedFile) bool {
-	hasSameEntry := f.identity.EntryFingerprint != 0 && f.identity.EntryFingerprint == other.identity.EntryFingerprint && !f.identity.HasHardLinks
+	hasSameEntry := f.identity.EntryFingerprint != 0 && f.identity.EntryFingerprint == other.identity.EntryFingerprint && !f.identity.HasHardLinks &&
+		f.identity.FileSystemId == other.identity.FileSystemId
 	return f.ID != "" && other.ID != "" || !hasSameEntry && !bytes.Equal(f.identity.Source, other.identity.Source)
 }
 

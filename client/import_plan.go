@@ -213,6 +213,9 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 	}
 	files = selectValidFiles(files)
 	ignoreVacatedPaths(files)
+	if err := g.checkOtherFileSystems(ctx, files); err != nil {
+		return err
+	}
 	findRenamedFiles(files)
 	acceptMovedFiles(files, g.options.JobID)
 	checkDistinctRecords(files)

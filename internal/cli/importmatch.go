@@ -25,6 +25,8 @@ type fileMatcher struct {
 	// byLastPath and byLastInode index the records by their last locations.
 	byLastPath  map[string]*pb.KeyRecord
 	byLastInode map[uint64]*pb.KeyRecord
+	// locations holds the last location of each offset.
+	locations map[uint64]*pb.KeyRecord
 	// corrections holds the latest correction of each original offset.
 	corrections map[uint64]*pb.KeyRecord
 	// directories holds the paths, and their ends, that the names of the records are relative to.
@@ -116,7 +118,7 @@ func newFileMatcher(records []*pb.KeyRecord, ids addedIDs) *fileMatcher {
 
 // indexLocations gives each path and inode to the latest location that has it, unless a record was saved from it since.
 func (m *fileMatcher) indexLocations(records []*pb.KeyRecord, locations map[uint64]*pb.KeyRecord) {
-	m.byLastPath, m.byLastInode = map[string]*pb.KeyRecord{}, map[uint64]*pb.KeyRecord{}
+	m.byLastPath, m.byLastInode, m.locations = map[string]*pb.KeyRecord{}, map[uint64]*pb.KeyRecord{}, locations
 	getLocationSequence := func(record *pb.KeyRecord) uint64 {
 		if record == nil {
 			return 0
@@ -143,7 +145,10 @@ func (m *fileMatcher) findByLastInode(file *importFile) *pb.KeyRecord {
 	}
 	id, err := sourceid.IdentifyFile(file.path)
 	record := m.byLastInode[id.EntryFingerprint]
-	if err != nil || id.HasHardLinks || !id.ExcludesInodeReuse(record.GetImportFile().GetSourceVersion()) {
+	if err != nil || record == nil || id.HasHardLinks || !id.ExcludesInodeReuse(record.ImportFile.GetSourceVersion()) {
+		return nil
+	}
+	if location := m.locations[record.Result.GetOffset()].GetImportLocation(); !file.isOnFileSystem(location.GetFileSystemId(), location.GetSource()) {
 		return nil
 	}
 	return m.filterMovedFile(file, record)
@@ -274,7 +279,15 @@ func (m *fileMatcher) findByFingerprint(file *importFile) *pb.KeyRecord {
 	if saved := record.ImportFile; saved.HasHardLinks || saved.EntryFingerprint != 0 && saved.EntryFingerprint != id.EntryFingerprint {
 		return nil
 	}
+	if !file.isOnFileSystem(record.ImportFile.FileSystemId, record.ImportFile.Source) {
+		return nil
+	}
 	return m.filterMovedFile(file, record)
+}
+
+// isOnFileSystem reports whether the file is on the file system that had savedID when it held savedPath.
+func (e *importEntry) isOnFileSystem(savedID uint64, savedPath []byte) bool {
+	return sourceid.IdentifyFileSystem(e.path).CompareWithSaved(savedID, string(savedPath)) == sourceid.RelationSame
 }
 
 // findByRelativePath serves a machine that has the manifest in another directory than the importer had.

@@ -66,7 +66,8 @@ func (c *importStatusCommand) compareSource(ctx context.Context, g *jobGroup, fi
 				record.Result.GetOffset(), err)
 		}
 	}
-	if !needsSource && (key.version == 0 || key.version == saved.SourceVersion || saved.SourceVersion == 0 && s3source.IsURL(file.path)) {
+	hasSavedVersion := key.version == saved.SourceVersion && file.isOnFileSystem(saved.FileSystemId, saved.Source)
+	if !needsSource && (key.version == 0 || hasSavedVersion || saved.SourceVersion == 0 && s3source.IsURL(file.path)) {
 		return nil
 	}
 	if g.digests[key] == nil {

@@ -53,6 +53,7 @@ func TrimImportFile(file *api.ImportFile, clusterVersion uint32) *api.ImportFile
 	if clusterVersion >= ClusterVersion4 {
 		stored.RelativePath, stored.SourceVersion, stored.RunId, stored.SharesName = file.RelativePath, file.SourceVersion, file.RunId, file.SharesName
 		stored.EntryFingerprint, stored.HasHardLinks, stored.LinkIndex, stored.OriginalOffset = file.EntryFingerprint, file.HasHardLinks, file.LinkIndex, file.OriginalOffset
+		stored.FileSystemId = file.FileSystemId
 	}
 	return stored
 }

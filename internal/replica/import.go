@@ -7,6 +7,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/sourceid"
 )
 
 // This file decides whether a file of an import is in the log. docs/import.md
@@ -146,6 +147,10 @@ func (q ImportQuery) findMovedFile(find keyFinder, name []byte) *pb.KeyRecord {
 	saved := q.findByFingerprint(find)
 	if saved == nil || !bytes.Equal(saved.Digest, q.Digest) || q.File.HasHardLinks || saved.ImportFile.GetHasHardLinks() {
 		return nil
+	}
+	fileSystemID := q.File.FileSystemId
+	if sourceid.AreIDsDifferent(saved.ImportFile.GetFileSystemId(), fileSystemID) && q.findLastLocation(find, saved).GetFileSystemId() != fileSystemID {
+		return nil // Files on two file systems can have one fingerprint.
 	}
 	if file := saved.ImportFile; bytes.Equal(file.GetName(), name) || file.GetNameIsId() && bytes.HasSuffix(file.Source, append([]byte{'/'}, name...)) {
 		return saved

@@ -133,7 +133,7 @@ func (q ImportQuery) findCorrectionByLastPath(find keyFinder) *pb.KeyRecord {
 }
 
 func (q ImportQuery) makeLocation() *api.ImportLocation {
-	return &api.ImportLocation{Source: q.File.Source, Fingerprint: q.File.Fingerprint, EntryFingerprint: q.File.EntryFingerprint}
+	return &api.ImportLocation{Source: q.File.Source, Fingerprint: q.File.Fingerprint, EntryFingerprint: q.File.EntryFingerprint, FileSystemId: q.File.FileSystemId}
 }
 
 // lacksLocation reports whether the file has the bytes of saved, and a path or inode that has yet to be stored for it.

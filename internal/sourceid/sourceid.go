@@ -10,7 +10,7 @@ import (
 
 // File identifies a local file. A hash is 0 only if it is unknown.
 type File struct {
-	// Fingerprint is what a rename keeps and no other existing file has. Inode numbers are reused, but not with the same birth time.
+	// Fingerprint is what a rename keeps and no other existing file of its file system has. Inode numbers are reused, but not with the same birth time.
 	Fingerprint uint64
 	// EntryFingerprint is Fingerprint, but of a symbolic link itself. If HasHardLinks is set, other paths have it too.
 	// Unlike Fingerprint, it outlasts a copy-up on overlayfs, so the copies in two mounts of one lower layer share it.

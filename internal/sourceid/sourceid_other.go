@@ -13,3 +13,6 @@ func IdentifyFile(path string) (File, error) {
 	timeUnixNs := info.ModTime().UnixNano()
 	return File{Fingerprint: hashValues(0, timeUnixNs), Version: hashValues(info.Size(), timeUnixNs)}, nil
 }
+
+// IdentifyFileSystem returns the zero value.
+func IdentifyFileSystem(string) FileSystem { return FileSystem{} }

@@ -1,0 +1,114 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/sourceid"
+	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+)
+
+func TestImportOfEqualInodesOnTwoFileSystems(t *testing.T) {
+	t.Parallel()
+	sh, _ := startCluster(t, devcluster.Config{})
+	for name, test := range map[string]func(importFixture){
+		"OneList":         testImportEqualInodesInOneList,
+		"ResumedList":     testImportEqualInodesInResumedList,
+		"DeletedFile":     testImportEqualInodeOfDeletedFile,
+		"UnmountedDisk":   testImportEqualInodeOfUnmountedDisk,
+		"OtherBytes":      testImportEqualInodesWithOtherBytes,
+		"OtherMountPoint": testImportAtOtherMountPoint,
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newImportFixture(t, sh, 10)
+			f.mountEqualDisks()
+			test(f)
+		})
+	}
+}
+
+// mountEqualDisks mounts disk1 and disk2, whose files p and q differ in no inode number or time. p is A on both, and q is B on disk1 and C on disk2.
+func (f importFixture) mountEqualDisks() {
+	f.writeFiles("template/p=A", "template/q=B")
+	f.runMountScript(`truncate -s 4M image1 && mkfs.ext4 -q -I 256 -d template image1`)
+	image, err := os.ReadFile(filepath.Join(f.root, "image1"))
+	require.NoError(f.t, err)
+	writeFile(f.t, f.root, "image2", string(bytes.ReplaceAll(image, bytes.Repeat([]byte("B"), f.sizeBytes), bytes.Repeat([]byte("C"), f.sizeBytes))))
+	f.t.Cleanup(func() {
+		for _, name := range []string{"disk1", "disk2", "moved"} {
+			_ = exec.Command("umount", "--lazy", filepath.Join(f.root, name)).Run() // Not all of them are mounted.
+		}
+	})
+	f.runMountScript(`tune2fs -U random image2 && mkdir disk1 disk2 moved && mount -o loop image1 disk1 && mount -o loop image2 disk2`)
+	first, firstError := sourceid.IdentifyFile(filepath.Join(f.root, "disk1/q"))
+	second, secondError := sourceid.IdentifyFile(filepath.Join(f.root, "disk2/q"))
+	require.NoError(f.t, firstError)
+	require.NoError(f.t, secondError)
+	require.Equal(f.t, first, second)
+}
+
+func (f importFixture) runMountScript(script string) {
+	command := exec.CommandContext(f.t.Context(), "sh", "-c", script)
+	command.Dir = f.root
+	if output, err := command.CombinedOutput(); err != nil {
+		devtest.SkipUnlessCI(f.t, "cannot run %q: %v: %s", script, err, output)
+	}
+}
+
+func testImportEqualInodesInOneList(f importFixture) {
+	for range 2 {
+		f.requireManifestImport("AA", "disk1/p", "disk2/p")
+	}
+	f.requireStates("0 1", "manifest.csv", "disk1/p", "disk2/p")
+	f.rename("disk1/p", "disk1/renamed")
+	f.requireManifestRefusal(`renamed.*ambiguous.*offset 0`, "AA", "disk1/renamed")
+}
+
+func testImportEqualInodesInResumedList(f importFixture) {
+	f.requireManifestImport("A", "disk1/p")
+	f.requireStates("unknown", "manifest.csv", "disk2/p")
+	f.requireManifestRefusal("ambiguous", "A", "disk2/p")
+	f.requireManifestImport("AA", "disk1/p", "disk2/p")
+}
+
+func testImportEqualInodeOfDeletedFile(f importFixture) {
+	f.requireManifestImport("A", "disk1/p")
+	f.remove("disk1/p")
+	f.rename("disk2/p", "disk2/other")
+	for range 2 {
+		f.requireManifestImport("AA", "disk2/other")
+	}
+}
+
+// The same evidence results from a file system whose ID has changed.
+func testImportEqualInodeOfUnmountedDisk(f importFixture) {
+	f.requireManifestImport("A", "disk1/p")
+	f.runMountScript(`umount --lazy disk1`)
+	f.rename("disk2/p", "disk2/other")
+	f.requireManifestRefusal("ambiguous", "A", "disk2/other")
+}
+
+func testImportEqualInodesWithOtherBytes(f importFixture) {
+	f.requireManifestImport("B", "disk1/q x")
+	f.requireStates("conflict", "manifest.csv", "disk2/q x")
+	f.requireStates("unknown", "manifest.csv", "disk2/q")
+	f.requireManifestImport("BC", "disk1/q x", "disk2/q")
+	f.rename("disk1/q", "disk1/renamed")
+	f.requireManifestRefusal(`renamed.*ambiguous.*offset 0`, "BC", "disk1/renamed")
+}
+
+func testImportAtOtherMountPoint(f importFixture) {
+	f.requireManifestImport("A", "disk1/p")
+	f.runMountScript(`mount --bind disk1 moved`)
+	f.requireStates("0", "manifest.csv", "moved/p")
+	f.runMountScript(`umount --lazy disk1`)
+	f.rename("moved/p", "moved/renamed")
+	f.requireStates("0", "manifest.csv", "moved/renamed")
+	f.requireManifestImport("A", "moved/renamed")
+}
