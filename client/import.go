@@ -43,6 +43,7 @@ type ImportFile struct {
 	Copy *uint32
 	// OtherOffsets holds the records of the saved files that this part of the list omits. If one has the
 	// name and bytes of a file with Copy, ID or a shared name, that file is a further copy instead of being ambiguous.
+	// Nor is a file ambiguous because its path ends with the name of such a record.
 	OtherOffsets []OffsetRange
 	// IsCorrection saves the file as a new record if its job has saved other bytes for it.
 	IsCorrection bool

@@ -22,6 +22,25 @@ func setAliasMatches(files []*plannedFile) {
 	}
 }
 
+// removeOmittedAliases removes, from each file without an ID, the aliases that find a record at its OtherOffsets. The full list has a file of that name.
+func (g *groupPlan) removeOmittedAliases(ctx context.Context, files []*plannedFile) error {
+	for len(files) > 0 {
+		setAliasMatches(files)
+		files = selectFiles(files, func(f *plannedFile) bool {
+			if f.aliasMatch == nil || f.check.State != api.ImportCheck_STATE_AMBIGUOUS || !f.hasOmittedRecord() {
+				return false
+			}
+			aliasCount := len(f.identity.Aliases)
+			f.removeAliases(func(alias string) bool { return alias == string(f.check.SavedAs.GetName()) })
+			return len(f.identity.Aliases) < aliasCount
+		})
+		if err := g.query(ctx, files); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkUnlistedAliases makes one missing file ambiguous for each record of its aliasMatch that belongs to no listed file.
 func (g *groupPlan) checkUnlistedAliases(ctx context.Context, files []*plannedFile) error {
 	missing := selectFiles(files, func(f *plannedFile) bool {
@@ -55,7 +74,7 @@ func (g *groupPlan) checkUnlistedAliases(ctx context.Context, files []*plannedFi
 				return err
 			case check.Result == nil:
 				isExhausted[match] = true
-			case !listedOrigins[getOriginOffset(check)] && !listedSources[string(check.SavedAs.GetSource())]:
+			case !listedOrigins[getOriginOffset(check)] && !listedSources[string(check.SavedAs.GetSource())] && !file.hasOtherOffset(check.Result.GetOffset()):
 				file.check.State, file.check.Result, file.check.SavedAs = api.ImportCheck_STATE_AMBIGUOUS, check.Result, check.SavedAs
 				file.check.Reason = fmt.Sprintf("file %.140q %s", file.identity.Name, api.DescribeAliasMatch([]byte(match.name), check.Result.GetOffset()))
 			}

@@ -121,8 +121,9 @@ func hasCopy(sameName []*plannedFile, digest []byte, copyIndex uint32) bool {
 }
 
 // hasOmittedRecord reports whether the record that the file's check has found is one of its OtherOffsets.
-func (f *plannedFile) hasOmittedRecord() bool {
-	offset := f.check.Result.GetOffset()
+func (f *plannedFile) hasOmittedRecord() bool { return f.hasOtherOffset(f.check.Result.GetOffset()) }
+
+func (f *plannedFile) hasOtherOffset(offset uint64) bool {
 	return slices.ContainsFunc(f.OtherOffsets, func(other OffsetRange) bool { return other.First <= offset && offset <= other.Last })
 }
 
@@ -294,7 +295,7 @@ func (f *plannedFile) isPendingCorrection() bool {
 // unless they were corrected, and include the latest record of their name.
 func isRerun(files []*plannedFile, isSaved func(*plannedFile) bool) bool {
 	var offsets, originalOffsets []uint64
-	for index, file := range slices.DeleteFunc(slices.Clone(files), (*plannedFile).hasRecordOfIDListing) {
+	for index, file := range slices.DeleteFunc(slices.Clone(files), func(f *plannedFile) bool { return f.hasRecordOfIDListing(files) }) {
 		if !isSaved(file) && !file.isPendingCorrection() {
 			continue
 		}
@@ -312,8 +313,10 @@ func isRerun(files []*plannedFile, isSaved func(*plannedFile) bool) bool {
 }
 
 // hasRecordOfIDListing reports whether the file was saved through its listing with an ID, and so not in the order of its name.
-func (f *plannedFile) hasRecordOfIDListing() bool {
-	return f.followsIDListing && f.isSaved() && f.check.SavedAs.GetNameIsId()
+// If the list omits that listing, the record is among the OtherOffsets of one of sameName.
+func (f *plannedFile) hasRecordOfIDListing(sameName []*plannedFile) bool {
+	return f.isSaved() && f.check.SavedAs.GetNameIsId() &&
+		(f.followsIDListing || slices.ContainsFunc(sameName, func(other *plannedFile) bool { return other.hasOtherOffset(f.check.Result.GetOffset()) }))
 }
 
 // checkLinkedFile catches a link that points at an earlier directory again. Its file

@@ -204,6 +204,9 @@ func (g *groupPlan) findStates(ctx context.Context, files []*plannedFile) error 
 	if err := g.queryCopies(ctx, files); err != nil {
 		return err
 	}
+	if err := g.removeOmittedAliases(ctx, files); err != nil {
+		return err
+	}
 	if err := g.removeListedAliases(ctx, files); err != nil {
 		return err
 	}

@@ -38,6 +38,44 @@ func testImportRemainingWithLateID(f importFixture) {
 	f.requireManifestImport("AAAAA", rows...)
 }
 
+func testImportRemainingWithAliasOfSavedFile(f importFixture) {
+	f.writeFiles("p=A", "m0/sub/p=A")
+	require.NoError(f.t, os.MkdirAll(filepath.Join(f.root, "m1/day/sub"), 0o700))
+	require.NoError(f.t, os.Symlink("absent", filepath.Join(f.root, "m1/day/sub/p")))
+	remaining := f.writeRemaining("p", "m0", "m1")
+	f.remove("m1/day/sub/p")
+	f.writeFiles("m1/day/sub/p=A")
+	for range 2 {
+		f.run("import", "--manifest", remaining)
+		f.requireLog("AAA")
+	}
+	f.requireManifestImport("AAA", "p", "m0", "m1")
+}
+
+// No listed file has the record of p, so the late file may be a copy of it.
+func testImportRemainingKeepsAliasAmbiguous(f importFixture) {
+	f.writeFiles("p=A", "q=B", "m0/sub/r=C")
+	f.requireManifestImport("A", "p")
+	require.NoError(f.t, os.Symlink("absent", filepath.Join(f.root, "m0/sub/p")))
+	remaining := f.writeRemaining("q", "m0")
+	f.remove("m0/sub/p")
+	f.writeFiles("m0/sub/p=A")
+	f.requireFailure(`ambiguous`, "import", "--manifest", remaining)
+	f.requireLog("AB")
+}
+
+func testImportRemainingOfFileWithTwoRows(f importFixture) {
+	f.writeFiles("c/q=A")
+	rows := []string{"c/q x", "b", "c"}
+	remaining := f.writeRemaining(rows...)
+	f.writeFiles("b/q=B")
+	for range 2 {
+		f.run("import", "--manifest", remaining)
+		f.requireLog("AB")
+	}
+	f.requireManifestImport("AB", rows...)
+}
+
 // No listed file has the record of m1/p, so the late file may be a copy of it.
 func testImportRemainingKeepsIDAmbiguous(f importFixture) {
 	f.writeFiles("m0/p=A", "m1/p=A")
