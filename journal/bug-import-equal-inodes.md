@@ -12,5 +12,5 @@
   path alone, because it cannot tell a disk at another mount point from an unmounted one.
 - **Cost:** three system calls for each identification, six on XFS, and 10 bytes in each key record. A moved file is ambiguous after its file system's ID has changed, and so is a file in
   a Btrfs snapshot of the saved one. A renamed file is ambiguous if a file of another file system was saved with its fingerprint later.
-- **Limit:** nothing tells apart two file systems with one ID, such as cloned disks, once the first is unmounted. A record from before version 4 has no ID.
-- **Tests:** `sidelog.TestImportOfEqualInodesOnTwoFileSystems` and `sourceid.TestCompareWithMounted`.
+- **Open:** nothing tells apart two file systems with one ID, such as cloned disks, once the first is unmounted. A record from before version 4 has no ID.
+- **Tests:** `sidelog.TestImportOfEqualInodesOnTwoFileSystems` and `sourceid.TestCompareWithMounted`. The subtest `ClonedDisk` is expected to fail.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/milvale/sidelog/internal/sourceid"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestImportOfEqualInodesOnTwoFileSystems(t *testing.T) {
@@ -22,6 +24,7 @@ func TestImportOfEqualInodesOnTwoFileSystems(t *testing.T) {
 		"ResumedList":     testImportEqualInodesInResumedList,
 		"DeletedFile":     testImportEqualInodeOfDeletedFile,
 		"UnmountedDisk":   testImportEqualInodeOfUnmountedDisk,
+		"ClonedDisk":      testImportEqualInodeOfClonedDisk,
 		"OtherBytes":      testImportEqualInodesWithOtherBytes,
 		"OtherMountPoint": testImportAtOtherMountPoint,
 	} {
@@ -34,9 +37,10 @@ func TestImportOfEqualInodesOnTwoFileSystems(t *testing.T) {
 }
 
 // mountEqualDisks mounts disk1 and disk2, whose files p and q differ in no inode number or time. p is A on both, and q is B on disk1 and C on disk2.
+// The image clone equals that of disk1, UUID included.
 func (f importFixture) mountEqualDisks() {
 	f.writeFiles("template/p=A", "template/q=B")
-	f.runMountScript(`truncate -s 4M image1 && mkfs.ext4 -q -I 256 -d template image1`)
+	f.runMountScript(`truncate -s 4M image1 && mkfs.ext4 -q -I 256 -d template image1 && cp image1 clone`)
 	image, err := os.ReadFile(filepath.Join(f.root, "image1"))
 	require.NoError(f.t, err)
 	writeFile(f.t, f.root, "image2", string(bytes.ReplaceAll(image, bytes.Repeat([]byte("B"), f.sizeBytes), bytes.Repeat([]byte("C"), f.sizeBytes))))
@@ -92,6 +96,20 @@ func testImportEqualInodeOfUnmountedDisk(f importFixture) {
 	f.runMountScript(`umount --lazy disk1`)
 	f.rename("disk2/p", "disk2/other")
 	f.requireManifestRefusal("ambiguous", "A", "disk2/other")
+}
+
+func testImportEqualInodeOfClonedDisk(f importFixture) {
+	f.runMountScript(`mount -o loop clone moved`)
+	f.rename("moved/p", "moved/other")
+	f.requireManifestImport("A", "disk1/p")
+	f.remove("disk1/p")
+	f.requireManifestRefusal("ambiguous", "A", "moved/other")
+	f.runMountScript(`umount --lazy disk1`)
+	var violation error
+	if files := runJSONLines[fileOutput](f.shell, append([]string{"import-status", "--list"}, f.writeManifest("manifest.csv", "moved/other")...)...); files[0].Offset != nil {
+		violation = errors.New("the file of the clone has the record of the file of disk1")
+	}
+	knownbug.ExpectFailure(f.t, "Two file systems with one ID count as one once the first is unmounted", violation)
 }
 
 func testImportEqualInodesWithOtherBytes(f importFixture) {
