@@ -15,7 +15,7 @@ incomplete, every such group delays it. `node mark-lost` gives up its copies, an
 **Cost.** An unrelated unavailable group, a displaced one included, delays the decommissioning of a dead node that was marked as lost or has not reported
 to the current meta leader. Recording the removals would avoid that, but needs a new catalog field.
 
-**Limit.** `recover group` does not wait for a stopped node that is no voter. Once the recovered group works, that node is decommissioned without a
+**Limit.** `recover group` does not wait for [every stopped former voter](bug-stopped-former-voter-ignored.md). Once the recovered group works, that node is decommissioned without a
 comparison of its replica, because a dead node would otherwise never finish.
 
 **Tests.** `internal/placement/control/stopped_holder_test.go` and `TestUnfinishedDecommissioningNamesItsCauses`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -71,17 +72,25 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 	if err != nil {
 		return nil, err
 	}
-	recovery, err := l.service.chooseSources(ctx, former.Name, sourceIDs, replacedIDs, addresses)
+	recovery, lastTerm, err := l.service.chooseSources(ctx, former.Name, sourceIDs, replacedIDs, addresses)
 	if err != nil {
 		return nil, err
 	}
 	recovery.Clone.BeforeOffset, recovery.Clone.FillLost, recovery.Clone.AcceptUnverified = request.BeforeOffset, request.FillLost, request.AcceptUnverified
 	source := recovery.SourceAddresses[recovery.Recipient.StoreId]
 	var divergenceOffset uint64
+	var mayBeOverwritten bool
 	l.inspect(func(c *control.Controller) {
 		divergenceOffset = c.FindDivergenceOffset(former.GroupId, recovery.Clone.SourceGroupId, slices.Collect(maps.Keys(recovery.SourceAddresses)))
+		mayBeOverwritten = divergenceOffset != math.MaxUint64 && c.MayHaveOverwrittenEntries(recovery.Clone.SourceGroupId, lastTerm)
 	})
 	var response *api.RecoverGroupResponse
+	// A copy serves reads from its start, so the refusal of unverified records must precede it.
+	if !request.AcceptDataLoss || divergenceOffset != math.MaxUint64 {
+		if response, divergenceOffset, err = l.service.previewRecovery(ctx, request, recovery, divergenceOffset, mayBeOverwritten); err != nil {
+			return nil, err
+		}
+	}
 	if request.AcceptDataLoss {
 		// Replacement nodes may still be starting, and the version rises once the missing ones are lost. Otherwise replaceGroup says so.
 		waitCtx, cancel := context.WithTimeout(ctx, recoveryWaitTimeout)
@@ -93,8 +102,6 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 			response, err = l.replaceGroup(ctx, request, former, sourceIDs, addresses, recovery, divergenceOffset)
 			return err
 		})
-	} else {
-		response, err = l.service.sendRecovery(ctx, recovery, divergenceOffset)
 	}
 	if err != nil {
 		return nil, err
@@ -160,8 +167,8 @@ func (l *leader) checkRecoverable(request *api.RecoverGroupRequest, former *pb.D
 // chooseSources finds the newest log of groupIDs, and the stores of addresses that hold a part of that group. A predecessor's
 // log is the newest if only partial copies of its successor are left. The recipient has that log, so it probably fetches the least.
 // Without any such log, or with one that ends before its state, as a learner's does, it tries fallbackIDs in order.
-// Their terms are not comparable with those of a successor that has taken writes, so their log must also be longer.
-func (s *Service) chooseSources(ctx context.Context, name string, groupIDs, fallbackIDs []uint64, addresses map[uint64]string) (*metapb.RecoverReplicaRequest, error) {
+// Their terms are not comparable with those of a successor that has taken writes, so their log must also be longer. It also returns the last term of the chosen log.
+func (s *Service) chooseSources(ctx context.Context, name string, groupIDs, fallbackIDs []uint64, addresses map[uint64]string) (*metapb.RecoverReplicaRequest, uint64, error) {
 	var recovery *metapb.RecoverReplicaRequest
 	var newest *pb.LogCopy
 	for index, groupID := range slices.Concat(groupIDs, fallbackIDs) {
@@ -174,7 +181,7 @@ func (s *Service) chooseSources(ctx context.Context, name string, groupIDs, fall
 		for _, storeID := range slices.Sorted(maps.Keys(addresses)) {
 			response, err := s.newCopySource(storeID, addresses[storeID])(ctx, &pb.CopyRequest{GroupId: groupID})
 			if err != nil {
-				return nil, err
+				return nil, 0, err
 			} else if response.Copy == nil {
 				continue
 			}
@@ -188,10 +195,10 @@ func (s *Service) chooseSources(ctx context.Context, name string, groupIDs, fall
 		}
 	}
 	if newest == nil {
-		return nil, api.Refusedf(api.Code_CODE_NOT_FOUND,
+		return nil, 0, api.Refusedf(api.Code_CODE_NOT_FOUND,
 			"group %q has no reachable replica: start one of its nodes, or mark them as lost, delete the group with force and restore a backup", name)
 	}
-	return recovery, nil
+	return recovery, newest.LastTerm, nil
 }
 
 func (s *Service) newCopySource(storeID uint64, address string) logmerge.Source {
@@ -216,29 +223,45 @@ func describeSourceError(address string, err error) error {
 	return api.Refusedf(api.Code_CODE_INTERNAL, "cannot read the copies on node %s; repeat the command, or stop that node to recover without them: %v", address, api.AsError(err))
 }
 
-// sendRecovery makes or previews the copy. Its records from divergenceOffset on are unverified.
-func (s *Service) sendRecovery(ctx context.Context, recovery *metapb.RecoverReplicaRequest, divergenceOffset uint64) (*api.RecoverGroupResponse, error) {
+// sendRecovery makes or previews the copy.
+func (s *Service) sendRecovery(ctx context.Context, recovery *metapb.RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {
 	peer, err := s.connections.getPeer(recovery.SourceAddresses[recovery.Recipient.StoreId])
 	if err != nil {
 		return nil, err
 	}
-	response, err := peer.RecoverReplica(ctx, recovery)
+	return peer.RecoverReplica(ctx, recovery)
+}
+
+// previewRecovery applies checkDivergence to what the copy would keep. If mayBeOverwritten, it first lowers
+// divergenceOffset to the copy's committed offset. It returns the resulting divergenceOffset.
+func (s *Service) previewRecovery(ctx context.Context, request *api.RecoverGroupRequest, recovery *metapb.RecoverReplicaRequest,
+	divergenceOffset uint64, mayBeOverwritten bool,
+) (*api.RecoverGroupResponse, uint64, error) {
+	response, err := s.sendRecovery(ctx, recovery)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
+	if mayBeOverwritten {
+		divergenceOffset = min(divergenceOffset, response.CommittedOffset)
+	}
+	return response, divergenceOffset, checkDivergence(request, response, recovery.Clone.SourceGroupId, divergenceOffset)
+}
+
+// checkDivergence adds the records from divergenceOffset on to response.UnverifiedOffsets. It fails if request would keep them without AcceptUnverified.
+func checkDivergence(request *api.RecoverGroupRequest, response *api.RecoverGroupResponse, sourceID, divergenceOffset uint64) error {
 	firstOffset := max(divergenceOffset, response.FirstOffset)
 	if firstOffset >= response.NextOffset {
-		return response, nil
+		return nil
 	}
-	if clone := recovery.Clone; clone.Group != nil && !clone.AcceptUnverified {
-		return nil, api.Refusedf(api.Code_CODE_DAMAGED, "the newest reachable log is that of the replaced group %d, and its successor may have acknowledged other records at offsets [%d, %d); "+
-			"start a node of the successor, or pass before_offset %[2]d, which drops those records, or accept_unverified, which keeps them", clone.SourceGroupId, firstOffset, response.NextOffset)
+	if request.AcceptDataLoss && !request.AcceptUnverified {
+		return api.Refusedf(api.Code_CODE_DAMAGED, "the newest reachable log is that of the replaced group %d, and its successor may have acknowledged other records at offsets [%d, %d); "+
+			"start a node of the successor, or pass before_offset %[2]d, which drops those records, or accept_unverified, which keeps them", sourceID, firstOffset, response.NextOffset)
 	}
 	if unverified := response.UnverifiedOffsets; unverified != nil {
 		firstOffset = min(firstOffset, unverified.FirstOffset)
 	}
 	response.UnverifiedOffsets = &api.OffsetRange{FirstOffset: firstOffset, NextOffset: response.NextOffset}
-	return response, nil
+	return nil
 }
 
 // tryRecipients directs recovery to one store after another, until attempt finds room: to its recipient, and then to the others by their free space.
@@ -299,7 +322,11 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 			recovery.SourceAddresses[holderID] = addresses[holderID] // Its replica may be newer than chooseSources.
 		}
 	}
-	response, err := l.service.sendRecovery(ctx, recovery, divergenceOffset)
+	response, err := l.service.sendRecovery(ctx, recovery)
+	if err == nil {
+		// An unfenced source may have grown since the preview.
+		err = checkDivergence(request, response, clone.SourceGroupId, divergenceOffset)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -313,12 +340,13 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 		if err := c.CheckMissingVoters(former, replicas, addresses, true); err != nil {
 			return err
 		}
-		replacedLogs := c.DescribeReplacedLogs(describeReplacedLog(former, addresses, replicas, response), clone.SourceGroupId)
+		replacedLogs := c.DescribeReplacedLogs(describeReplacedLog(former, addresses, replicas, response), clone.SourceGroupId, divergenceOffset)
+		predecessorIDs := c.ListNextPredecessors(formerIDs)
 		if err := c.FinishRecovery(formerID, clone.Group); err != nil {
 			return err
 		}
 		c.KeepReplacedLogs(clone.Group.GroupId, replacedLogs)
-		c.KeepPredecessors(clone.Group.GroupId, formerIDs)
+		c.KeepPredecessors(clone.Group.GroupId, predecessorIDs)
 		return nil
 	})
 	if err != nil {

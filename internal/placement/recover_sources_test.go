@@ -45,8 +45,9 @@ func startCopySource(t *testing.T, peer copySourcePeer) (s *Service, addresses m
 // chooseSourceID returns the source for a recovery of group 4, which has replaced the groups 3 and 2.
 func chooseSourceID(t *testing.T, copies map[uint64]*pb.LogCopy) uint64 {
 	s, addresses := startCopySource(t, copySourcePeer{copiesByGroupID: copies})
-	recovery, err := s.chooseSources(t.Context(), "g", []uint64{4}, []uint64{3, 2}, addresses)
+	recovery, lastTerm, err := s.chooseSources(t.Context(), "g", []uint64{4}, []uint64{3, 2}, addresses)
 	require.NoError(t, err)
+	require.Equal(t, copies[recovery.Clone.SourceGroupId].LastTerm, lastTerm)
 	return recovery.Clone.SourceGroupId
 }
 
@@ -78,20 +79,24 @@ func TestRecoveryPrefersAReplacedGroupToAShorterPartialCopyOfItsSuccessor(t *tes
 }
 
 func TestRecoveryKeepsRecordsFromTheDivergenceOffsetOnlyAsUnverified(t *testing.T) {
-	s, addresses := startCopySource(t, copySourcePeer{response: &api.RecoverGroupResponse{FirstOffset: 2, NextOffset: 5}})
-	sendClone := func(clone *pb.CloneRequest, divergenceOffset uint64) (*api.RecoverGroupResponse, error) {
-		return s.sendRecovery(t.Context(), &metapb.RecoverReplicaRequest{Recipient: s.buildRecipient(1), SourceAddresses: addresses, Clone: clone}, divergenceOffset)
+	s, addresses := startCopySource(t, copySourcePeer{response: &api.RecoverGroupResponse{FirstOffset: 2, CommittedOffset: 4, NextOffset: 5}})
+	previewRecovery := func(request *api.RecoverGroupRequest, divergenceOffset uint64, mayBeOverwritten bool) (*api.RecoverGroupResponse, uint64, error) {
+		recovery := &metapb.RecoverReplicaRequest{Recipient: s.buildRecipient(1), SourceAddresses: addresses, Clone: &pb.CloneRequest{}}
+		return s.previewRecovery(t.Context(), request, recovery, divergenceOffset, mayBeOverwritten)
 	}
-	clone := &pb.CloneRequest{Group: &pb.Descriptor{GroupId: 4}}
+	request := &api.RecoverGroupRequest{AcceptDataLoss: true}
 	for _, divergenceOffset := range []uint64{5, math.MaxUint64} {
-		response, err := sendClone(clone, divergenceOffset)
+		response, _, err := previewRecovery(request, divergenceOffset, false)
 		require.NoError(t, err)
 		require.Nil(t, response.UnverifiedOffsets)
 	}
-	_, err := sendClone(clone, 3)
+	_, _, err := previewRecovery(request, 3, false)
 	require.ErrorContains(t, err, "other records at offsets [3, 5)")
-	for _, previewOrAccepted := range []*pb.CloneRequest{{}, {Group: clone.Group, AcceptUnverified: true}} {
-		response, err := sendClone(previewOrAccepted, 0)
+	_, divergenceOffset, err := previewRecovery(request, 5, true)
+	require.ErrorContains(t, err, "other records at offsets [4, 5)")
+	require.Equal(t, uint64(4), divergenceOffset)
+	for _, previewOrAccepted := range []*api.RecoverGroupRequest{{}, {AcceptDataLoss: true, AcceptUnverified: true}} {
+		response, _, err := previewRecovery(previewOrAccepted, 0, false)
 		require.NoError(t, err)
 		require.Equal(t, []uint64{2, 5}, []uint64{response.UnverifiedOffsets.GetFirstOffset(), response.UnverifiedOffsets.GetNextOffset()})
 	}

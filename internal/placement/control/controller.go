@@ -75,6 +75,8 @@ type group struct {
 	// minDeletionVersion and hasDeletionAttempt are as in metapb.Group.
 	minDeletionVersion uint64
 	hasDeletionAttempt bool
+	// creationTime is zero unless this controller's CreateGroup has allocated the group.
+	creationTime time.Time
 	// campaignDeadline is nonzero from creation until the first campaign ends.
 	campaignDeadline time.Time
 

@@ -38,7 +38,7 @@ func (c *Controller) CreateGroup(name string, replicaCount int) (uint64, error) 
 		}
 	}
 	g := c.addGroup(c.issueDescriptor(name, target), target)
-	g.campaignDeadline = c.now.Add(campaignDelay)
+	g.creationTime, g.campaignDeadline = c.now, c.now.Add(campaignDelay)
 	c.health.awaitFirstLeader(g)
 	if leader := chooseLeader(g.getTargetStores()); leader != nil {
 		g.leader = leader.record.Id

@@ -6,6 +6,7 @@ package control
 import (
 	"slices"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 )
 
@@ -38,7 +39,7 @@ func (t *storeTable) scheduleGroupRemoval(g *group) {
 	}
 }
 
-// listKnownHolders returns the live stores with a replica of the group, and those with a retired replica that may replace it.
+// listKnownHolders returns the live stores with a replica of the group, and the stores with a retired or removed replica that may replace it.
 func (c *Controller) listKnownHolders(groupID uint64) []uint64 {
 	_, storeIDs := c.ListPredecessors(groupID)
 	if g := c.groups[groupID]; g != nil {
@@ -46,7 +47,10 @@ func (c *Controller) listKnownHolders(groupID uint64) []uint64 {
 		// A node that continues its session does not report a removed replica again.
 		groupIDs := append(c.ListReplacedGroupIDs(groupID), groupID)
 		for storeID, s := range c.stores {
-			if s.live && slices.ContainsFunc(groupIDs, func(removedID uint64) bool { return s.removals[removedID] != 0 }) {
+			hasRemoval := slices.ContainsFunc(groupIDs, func(removedID uint64) bool { return s.removals[removedID] != 0 })
+			// The recovery would end the wait of such a decommissioning, after which the directory may be wiped.
+			isUnreported := s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONING && s.mayHaveUnreportedReplicas() && !g.isCreatedWithout(s)
+			if (hasRemoval || isUnreported) && (s.live || !s.isDeclaredAbsent()) {
 				storeIDs = append(storeIDs, storeID)
 			}
 		}
@@ -83,11 +87,17 @@ func (c *Controller) mayHoldNeededCopies(s *store) bool {
 	}
 	mayHoldAnyGroup := mayHaveFormerStores || s.mayHaveUnreportedReplicas()
 	for _, g := range c.groupsByName {
-		if (mayHoldAnyGroup || slices.Contains(g.unlistedHolderIDs, s.record.Id)) && (!c.isLive(g.observed.leader) || g.isRecovering()) {
+		mayHoldGroup := (mayHoldAnyGroup && !g.isCreatedWithout(s)) || slices.Contains(g.unlistedHolderIDs, s.record.Id)
+		if mayHoldGroup && (!c.isLive(g.observed.leader) || g.isRecovering()) {
 			return true
 		}
 	}
 	return false
+}
+
+// isCreatedWithout reports whether s has not been live since before CreateGroup allocated g. Only a live store gets a replica.
+func (g *group) isCreatedWithout(s *store) bool {
+	return !s.live && g.creationTime.After(s.lastReport.Add(livenessTimeout))
 }
 
 // mayHaveUnreportedReplicas reports whether s.removals may be incomplete. The catalog does not record removals,

@@ -2,6 +2,7 @@ package control
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,7 +77,7 @@ func TestRecoveryFromAReplacedGroupCoversOnlyTheCommonCommittedRecords(t *testin
 	for _, test := range []struct{ nextOffset, committedOffset, expectedOffset uint64 }{{12, 12, 10}, {9, 7, 7}} {
 		f, former, successorID := newLostSuccessorFixture(t, false)
 		kept := &metapb.ReplacedLog{GroupId: successorID, IntactOffset: test.nextOffset, CommittedOffset: test.committedOffset, MergedStoreIds: []uint64{1, 3}}
-		logs := f.DescribeReplacedLogs(kept, former.GroupId)
+		logs := f.DescribeReplacedLogs(kept, former.GroupId, test.committedOffset)
 		require.Equal(t, []uint64{test.expectedOffset, test.expectedOffset}, []uint64{logs[0].IntactOffset, logs[1].IntactOffset})
 		require.Contains(t, logs[1].MergedStoreIds, uint64(1))
 		require.NotContains(t, logs[1].MergedStoreIds, uint64(3), "store 3 was neither fenced nor compared")
@@ -88,7 +89,7 @@ func TestRecoveryFromAGroupThatWasListedDuringTheCopyCoversNoRecord(t *testing.T
 	f, former, successorID := newLostSuccessorFixture(t, false)
 	f.listReplacedGroup(former)
 	kept := &metapb.ReplacedLog{GroupId: successorID, IntactOffset: 12, CommittedOffset: 12}
-	require.Zero(t, f.DescribeReplacedLogs(kept, former.GroupId)[0].IntactOffset)
+	require.Zero(t, f.DescribeReplacedLogs(kept, former.GroupId, math.MaxUint64)[0].IntactOffset)
 	require.Zero(t, f.FindDivergenceOffset(successorID, former.GroupId, []uint64{1}))
 }
 
@@ -101,4 +102,41 @@ func TestSuccessorDivergesFromTheEndOfTheKeptRecordsOnceItTakesWrites(t *testing
 	require.Equal(t, uint64(math.MaxUint64), f.FindDivergenceOffset(successorID, successorID, []uint64{1, 3}))
 	require.Equal(t, uint64(10), f.FindDivergenceOffset(successorID, former.GroupId, []uint64{1}))
 	require.Equal(t, uint64(8), f.FindDivergenceOffset(successorID, former.GroupId, []uint64{1, 3}), "store 3 was not compared")
+}
+
+func TestSuccessorCountsAsDivergedBeforeItsThirdVoterIsPromoted(t *testing.T) {
+	for _, test := range []struct {
+		memberCount, voterCount int
+		expectedOffset          uint64
+	}{{2, 1, math.MaxUint64}, {2, 2, math.MaxUint64}, {3, 2, 10}} {
+		f, former := newReplacementFixture(t)
+		successorID := f.replaceGroup(t, former.GroupId, 10)
+		f.KeepPredecessors(successorID, []uint64{former.GroupId})
+		config := catalog.NewDescriptor(successorID, "g", []uint64{1, 2, 3}[:test.memberCount])
+		config.Index += 10
+		config.Members[test.memberCount-1].Learner = test.voterCount < test.memberCount
+		f.reportReplicas(1, config)
+		f.changeLeader()
+		require.Equal(t, test.expectedOffset, f.FindDivergenceOffset(successorID, former.GroupId, []uint64{1}))
+		kept := &metapb.ReplacedLog{GroupId: successorID, IntactOffset: 12, CommittedOffset: 12}
+		require.Equal(t, min(test.expectedOffset, 12), f.DescribeReplacedLogs(kept, former.GroupId, test.expectedOffset)[0].IntactOffset)
+		predecessorIDs := f.ListNextPredecessors([]uint64{successorID, former.GroupId})
+		require.Equal(t, test.expectedOffset == math.MaxUint64, slices.Contains(predecessorIDs, former.GroupId))
+		require.Contains(t, predecessorIDs, successorID)
+	}
+}
+
+func TestOnlyACopyWithTheKeptLastTermHasNoOverwrittenEntries(t *testing.T) {
+	f, former, _ := newLostSuccessorFixture(t, true)
+	require.True(t, f.MayHaveOverwrittenEntries(former.GroupId, 4))
+	require.False(t, f.MayHaveOverwrittenEntries(former.GroupId, 5))
+}
+
+func TestRecoveryFromAReplacedGroupCoversItsVerifiedUncommittedRecords(t *testing.T) {
+	f, former, successorID := newLostSuccessorFixture(t, true)
+	kept := &metapb.ReplacedLog{GroupId: successorID, IntactOffset: 10, CommittedOffset: 9, MergedStoreIds: []uint64{1, 3}}
+	logs := f.DescribeReplacedLogs(kept, former.GroupId, f.FindDivergenceOffset(successorID, former.GroupId, []uint64{1, 3}))
+	latestID := f.replaceGroup(t, successorID, 10)
+	f.KeepReplacedLogs(latestID, logs)
+	require.Equal(t, uint64(10), f.FindDivergenceOffset(latestID, former.GroupId, []uint64{3}))
 }

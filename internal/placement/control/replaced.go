@@ -18,7 +18,8 @@ import (
 
 // DescribeReplacedLogs returns what the successor of kept.GroupId has of that group, and of those that it had replaced.
 // The recovery has copied the log of sourceID, which is one of them, from the stores of kept.MergedStoreIds.
-func (t *groupTable) DescribeReplacedLogs(kept *metapb.ReplacedLog, sourceID uint64) []*metapb.ReplacedLog {
+// From divergenceOffset on, a later group may have other records than that copy.
+func (t *groupTable) DescribeReplacedLogs(kept *metapb.ReplacedLog, sourceID, divergenceOffset uint64) []*metapb.ReplacedLog {
 	logs := []*metapb.ReplacedLog{kept}
 	g := t.groups[kept.GroupId]
 	if g == nil {
@@ -28,8 +29,7 @@ func (t *groupTable) DescribeReplacedLogs(kept *metapb.ReplacedLog, sourceID uin
 	if g.mayHaveDivergedFrom(sourceID) {
 		// source is nil if sourceID was listed again during the copy.
 		source := t.findReplacedLog(sourceID)
-		// The later groups may have other records in place of the source's uncommitted ones, and from source.IntactOffset on.
-		kept.IntactOffset = min(kept.IntactOffset, kept.CommittedOffset, source.GetIntactOffset())
+		kept.IntactOffset = min(kept.IntactOffset, divergenceOffset, source.GetIntactOffset())
 		// The recovery has not fenced sourceID, so a replica that awaits its comparison may have grown since the copy.
 		readStoreIDs = slices.DeleteFunc(slices.Clone(readStoreIDs), func(storeID uint64) bool { return !slices.Contains(source.GetMergedStoreIds(), storeID) })
 		// The recovery has not read any partial copy of g.
@@ -50,7 +50,29 @@ func (t *groupTable) DescribeReplacedLogs(kept *metapb.ReplacedLog, sourceID uin
 
 // mayHaveDivergedFrom reports whether sourceID is an earlier group, after which g or one between them may have taken writes.
 func (g *group) mayHaveDivergedFrom(sourceID uint64) bool {
-	return sourceID != g.id && (!g.isRecovering() || !slices.Contains(g.predecessorIDs, sourceID))
+	return sourceID != g.id && (g.mayHaveTakenWrites() || !slices.Contains(g.predecessorIDs, sourceID))
+}
+
+// mayHaveTakenWrites is true from the configuration that precedes the promotion of the third voter, because
+// no report of that promotion may arrive. observeConfig records that configuration before the promotion is sent.
+func (g *group) mayHaveTakenWrites() bool {
+	voterCount := g.config.CountVoters()
+	return !g.isRecovering() || (voterCount == minReplicaCount-1 && len(g.config.Members) > voterCount)
+}
+
+// ListNextPredecessors returns the predecessors of a successor of formerIDs[0], whose own predecessors are the other formerIDs.
+// It omits those from which that group may have diverged, whose replicas stay as those of any replaced group.
+func (t *groupTable) ListNextPredecessors(formerIDs []uint64) []uint64 {
+	g := t.groups[formerIDs[0]]
+	return slices.DeleteFunc(slices.Clone(formerIDs), func(formerID uint64) bool {
+		return g != nil && g.mayHaveDivergedFrom(formerID) && t.findReplacedLog(formerID) != nil
+	})
+}
+
+// MayHaveOverwrittenEntries reports whether the recovery of the replaced group sourceID may have kept other entries than the
+// uncommitted ones of a copy that ends in lastTerm. Two logs with the same last term are equal up to the end of the shorter one.
+func (t *groupTable) MayHaveOverwrittenEntries(sourceID, lastTerm uint64) bool {
+	return t.findReplacedLog(sourceID).GetLastTerm() != lastTerm
 }
 
 // FindDivergenceOffset returns the offset from which groupID may have acknowledged other records than

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -27,7 +28,7 @@ func (f *recoveryFixture) replaceGroup(t *testing.T, formerID, nextOffset uint64
 	kept := &metapb.ReplacedLog{
 		GroupId: formerID, Config: f.GetConfig(formerID), LastTerm: 5, IntactOffset: nextOffset, CommittedOffset: nextOffset - 2, MergedStoreIds: []uint64{1},
 	}
-	logs := f.DescribeReplacedLogs(kept, formerID)
+	logs := f.DescribeReplacedLogs(kept, formerID, math.MaxUint64)
 	config, err := f.BeginRecovery(formerID, 1)
 	require.NoError(t, err)
 	require.NoError(t, f.FinishRecovery(formerID, config))

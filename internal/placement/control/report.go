@@ -163,6 +163,10 @@ func (c *Controller) observeConfig(g *group, config *pb.Descriptor) {
 	if g.config.Index == catalog.InitialIndex {
 		g.trackFounders(g.config)
 	}
+	// The next meta leader must know whether a recovered group may have taken writes.
+	if g.isRecovering() && len(g.predecessorIDs) > 0 {
+		c.dirtyGroups[g.id] = g
+	}
 	// A replica that has not learned of its displaced name still reports the former one.
 	g.config, g.isRecorded = config.WithName(g.config.Name), false
 	for _, member := range config.Members {

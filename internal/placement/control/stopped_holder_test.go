@@ -1,6 +1,8 @@
 package control
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +11,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // decommissionStoppedStore returns the state of store 3 after a sweep in which it is down and decommissioning.
@@ -19,6 +22,24 @@ func (f *recoveryFixture) decommissionStoppedStore() api.NodeState {
 	s.tally = tally{}
 	f.finishDecommissioning()
 	return s.record.State
+}
+
+// replaceThirdVoter moves the group's replica from store 3 to store 4.
+func (f *recoveryFixture) replaceThirdVoter(groupID uint64) {
+	config := catalog.NewDescriptor(groupID, "g", []uint64{1, 2, 4})
+	config.Index, config.Members[2].ReplicaId, config.NextReplicaId = config.Index+1, 4, 5
+	f.observeConfig(f.groups[groupID], config)
+	f.setTarget(f.groups[groupID], []uint64{1, 2, 4})
+}
+
+// restartController records groupID, and starts a controller to which only store 1 has reported.
+func (f *recoveryFixture) restartController(groupID uint64) {
+	f.dirtyGroups[groupID] = f.groups[groupID]
+	for _, mutation := range f.takeMutations() {
+		f.committed.Apply(mutation)
+	}
+	f.Controller = New(f.committed, f.metaConfig, f.deadAfter, f.now)
+	f.reportReplicas(1)
 }
 
 func TestStoppedStoreIsNotDecommissionedWhileItMayHoldALastCopy(t *testing.T) {
@@ -32,10 +53,7 @@ func TestStoppedStoreIsNotDecommissionedWhileItMayHoldALastCopy(t *testing.T) {
 			return successorID
 		},
 		"removed replica": func(_ *testing.T, f *recoveryFixture, former *pb.Descriptor) uint64 {
-			config := catalog.NewDescriptor(former.GroupId, "g", []uint64{1, 2, 4})
-			config.Index, config.Members[2].ReplicaId, config.NextReplicaId = config.Index+1, 4, 5
-			f.observeConfig(f.groups[former.GroupId], config)
-			f.setTarget(f.groups[former.GroupId], []uint64{1, 2, 4})
+			f.replaceThirdVoter(former.GroupId)
 			return former.GroupId
 		},
 	} {
@@ -49,14 +67,10 @@ func TestStoppedStoreIsNotDecommissionedWhileItMayHoldALastCopy(t *testing.T) {
 				}
 				groupID := dropReplica(t, f, former)
 				if history == "unknown to the meta leader" {
-					f.dirtyGroups[groupID] = f.groups[groupID]
-					for _, mutation := range f.takeMutations() {
-						f.committed.Apply(mutation)
-					}
-					f.Controller = New(f.committed, f.metaConfig, f.deadAfter, f.now)
-					f.reportReplicas(1)
+					f.restartController(groupID)
 				}
 				require.Equal(t, api.NodeState_NODE_STATE_DECOMMISSIONING, f.decommissionStoppedStore())
+				require.Contains(t, f.ListHolders(f.GetConfig(groupID)), uint64(3), "a recovery must wait for store 3")
 				f.reportSuccessorLeader(groupID)
 				require.Equal(t, api.NodeState_NODE_STATE_DECOMMISSIONED, f.decommissionStoppedStore())
 			})
@@ -68,4 +82,35 @@ func TestStoppedStoreIsDecommissionedIfItHasNoRemovedReplicaOfTheUnavailableGrou
 	f, config := newReplacementFixture(t)
 	require.Zero(t, f.groups[config.GroupId].observed.leader)
 	require.Equal(t, api.NodeState_NODE_STATE_DECOMMISSIONED, f.decommissionStoppedStore())
+}
+
+func TestGroupCreationDoesNotDelayTheDecommissioningOfASilentStore(t *testing.T) {
+	f, former := newReplacementFixture(t)
+	f.DeleteGroup(former.GroupId)
+	f.restartController(catalog.MetaGroupID)
+	f.now = f.now.Add(2 * livenessTimeout)
+	for _, storeID := range []uint64{1, 2, 4} {
+		f.reportReplicas(storeID)
+	}
+	f.SuspectStores([]uint64{3})
+	_, err := f.CreateGroup("new", 3)
+	require.NoError(t, err)
+	require.True(t, f.stores[3].mayHaveUnreportedReplicas())
+	require.Equal(t, api.NodeState_NODE_STATE_DECOMMISSIONED, f.decommissionStoppedStore())
+}
+
+func TestRecoveryWaitsForAStoppedFormerVoter(t *testing.T) {
+	f, former := newReplacementFixture(t)
+	groupID := former.GroupId
+	f.reportReplicas(4)
+	f.SuspectStores([]uint64{3})
+	f.replaceThirdVoter(groupID)
+	require.Contains(t, f.ListHolders(f.GetConfig(groupID)), uint64(3))
+
+	f.restartController(groupID)
+	var violation error
+	if !slices.Contains(f.ListHolders(f.GetConfig(groupID)), 3) {
+		violation = errors.New("ListHolders omits store 3, which has a removed replica of the group")
+	}
+	knownbug.ExpectFailure(t, "After a change of the meta leader, `recover group` does not wait for a stopped former voter", violation)
 }
