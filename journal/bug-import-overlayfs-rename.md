@@ -1,13 +1,13 @@
-# A saved file in a lower layer of overlayfs was saved again after a rename
+# A saved file in a lower layer of overlayfs is saved again after a rename (open)
 
 - **Found by** an independent model tester of import fixes.
-- **Showed:** after `mv merged/p merged/q`, `import-status` reported `missing`, and an import saved the file a second time.
-- **Cause:** the copy-up keeps the inode number and changes the birth time. Both fingerprints hashed both.
-- **Fix:** for a file that stems from a lower layer, the entry fingerprint hashes the file handle (`AT_HANDLE_FID`) instead of the birth time. The handle
-  outlasts the copy-up and a remount. The leader then finds the record, so the file is ambiguous, and `unknown` in `import-status`.
-  The fingerprint that release 9e0eb49 stores, and both fingerprints of all other files, are unchanged.
-- **Rejected:** a duplicate. Two containers can each rename one template and write equal bytes to it, and the second file would be skipped silently.
-  The inode number alone would make new files of the upper layer ambiguous, because it is reused.
-- **Cost:** one more system call for each identification of a file.
-- **Open:** overlayfs reports no such handle before Linux 6.6, and a copy-up gives a file with hard links another inode number and handle. Nothing else ties the copy to its record.
-- **Tests:** `sourceid.TestEntryFingerprintOutlastsCopyUp` and `cli.TestStatusOfCopiedUpFileIsUnknown`. `sourceid.TestCopyUpWithoutHandle` is expected to fail.
+- **Showed:** after `mv merged/p merged/q`, `import-status` reports `missing`, and an import saves the file a second time.
+- **Cause:** the copy-up keeps the inode number and changes the birth time. Both fingerprints hash both.
+- **Failed attempt:** dea3284a hashed the file handle (`AT_HANDLE_FID`) of a lower layer's file into the entry fingerprint, instead of the birth time.
+  It was reverted, because an independent model reviewer showed two worse regressions on real processes:
+  - The copies of one lower file in two mounts shared the entry fingerprint. One of two equal copies was ambiguous in a first import, and
+    `--skip-ambiguous` dropped it. A renamed copy was saved again, because the leader indexes only the latest record of a fingerprint.
+  - One inode had two entry fingerprints. A renamed file was saved again once its upper layer had become a lower one, or when it was imported from the host.
+- **Rejected:** the inode number alone. It is reused, so new files of the upper layer would be ambiguous.
+- **Untried:** the handle as a further key beside both fingerprints, which only makes a file ambiguous. It needs a new stored field.
+- **Test:** `sourceid.TestFingerprintAfterCopyUp` is expected to fail.

@@ -20,8 +20,8 @@ import (
 // fileMatcher pairs the listed files of one group with the key records of its job, without reading a file.
 type fileMatcher struct {
 	// The maps hold the latest record of each key. byRelativePath has nil for a path that several sources have.
-	byName, byPath, byRelativePath    map[string]*pb.KeyRecord
-	byFingerprint, byEntryFingerprint map[uint64]*pb.KeyRecord
+	byName, byPath, byRelativePath map[string]*pb.KeyRecord
+	byFingerprint                  map[uint64]*pb.KeyRecord
 	// byLastPath and byLastInode index the records by their last locations.
 	byLastPath  map[string]*pb.KeyRecord
 	byLastInode map[uint64]*pb.KeyRecord
@@ -81,15 +81,12 @@ func newFileMatcher(records []*pb.KeyRecord, ids addedIDs) *fileMatcher {
 	m := &fileMatcher{
 		byName: recordMap{}, byPath: recordMap{}, byRelativePath: recordMap{}, byFingerprint: map[uint64]*pb.KeyRecord{},
 		directories: map[string]bool{}, owners: map[*pb.KeyRecord]*importFile{}, unclaimed: map[string][]*pb.KeyRecord{}, addedIDs: ids,
-		corrections: map[uint64]*pb.KeyRecord{}, byEntryFingerprint: map[uint64]*pb.KeyRecord{},
+		corrections: map[uint64]*pb.KeyRecord{},
 	}
 	for _, record := range records {
 		saved := record.ImportFile
 		name, relativePath := string(saved.Name), string(saved.RelativePath)
 		m.byName[name], m.byFingerprint[saved.Fingerprint] = record, record
-		if saved.EntryFingerprint != 0 {
-			m.byEntryFingerprint[saved.EntryFingerprint] = record
-		}
 		if saved.OriginalOffset != nil {
 			m.corrections[*saved.OriginalOffset] = record
 		}
@@ -327,8 +324,7 @@ func (m *fileMatcher) checkMissing(file *importFile, reportedInodes map[uint64]*
 		if saved := m.filterByID(file, m.byFingerprint[id.Fingerprint]).GetImportFile(); saved != nil && saved.EntryFingerprint == id.EntryFingerprint {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "its inode was saved from %q; 'import --dry-run' compares them", saved.Source)
 		}
-		located := cmp.Or(m.byLastInode[id.EntryFingerprint], m.byLastPath[file.resolveSource()], reportedInodes[id.EntryFingerprint])
-		if record := m.filterByID(file, cmp.Or(located, m.byEntryFingerprint[id.EntryFingerprint])); record != nil {
+		if record := m.filterByID(file, cmp.Or(m.byLastInode[id.EntryFingerprint], m.byLastPath[file.resolveSource()], reportedInodes[id.EntryFingerprint])); record != nil {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "it may be the file that was saved from %q; 'import --dry-run' compares them", record.ImportFile.Source)
 		}
 	}

@@ -13,7 +13,6 @@ type File struct {
 	// Fingerprint is what a rename keeps and no other existing file of its file system has. Inode numbers are reused, but not with the same birth time.
 	Fingerprint uint64
 	// EntryFingerprint is Fingerprint, but of a symbolic link itself. If HasHardLinks is set, other paths have it too.
-	// Unlike Fingerprint, it outlasts a copy-up on overlayfs, so the copies in two mounts of one lower layer share it.
 	EntryFingerprint uint64
 	HasHardLinks     bool
 	// Version differs after any change of the file.
