@@ -523,3 +523,21 @@ func TestConcurrentImportsOfAPipeAtTwoDescriptors(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "Two concurrent `examples/tsdb` imports of one job can both save a pipe", violation)
 }
+
+func TestPipeIsSavedAfterAFileWithANumericName(t *testing.T) {
+	h := newHarness(t, devcluster.Config{})
+	root, err := openRange(h.ctx, devtest.NewClient(t, client.Config{Addresses: h.cluster.Addresses()}), "tsdb", "", "")
+	require.NoError(t, err)
+	copyPath := filepath.Join(h.directory, "rows.csv")
+	require.NoError(t, os.WriteFile(copyPath, []byte("cpu,1,1\n"), 0o600))
+	var violation error
+	for _, path := range []string{"night/7", "/dev/stdin"} {
+		inputs := []inputFile{{path, copyPath, listFormerNames(path, []string{path})}}
+		require.NoError(t, root.importFiles(h.ctx, "night", inputs, func(_ string, _ *keyRange, result client.ImportResult) {
+			if result.Duplicate {
+				violation = fmt.Errorf("%s is a duplicate of offset %d", path, result.Offset)
+			}
+		}))
+	}
+	knownbug.ExpectFailure(t, "`examples/tsdb` takes a pipe for a file that its job saved as `0` to `255`", violation)
+}
