@@ -143,7 +143,10 @@ func (s *copyService) readUncheckedChunk(name sidestore.FileName, chunkIndex int
 	}
 	defer file.Close()
 	chunk := make([]byte, sidestore.ChunkBytes)
-	count, _ := file.ReadAt(chunk, chunkIndex*sidestore.ChunkBytes)
+	count, err := file.ReadAt(chunk, chunkIndex*sidestore.ChunkBytes)
+	if disk.IsResourceExhausted(err) {
+		return nil, err
+	}
 	return chunk[:count], nil
 }
 

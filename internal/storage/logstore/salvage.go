@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // Salvage reads what is intact in lost main stores (I13). It is safe for concurrent use.
@@ -234,7 +235,10 @@ func (s *Salvage) readEntry(encoded []byte) ([]byte, error) {
 	}
 	defer file.Close()
 	value := make([]byte, location.SizeBytes)
-	if _, _ = file.ReadAt(value, location.Offset); xxh3.Hash(value) != location.Checksum {
+	if _, err := file.ReadAt(value, location.Offset); disk.IsResourceExhausted(err) {
+		return nil, err
+	}
+	if xxh3.Hash(value) != location.Checksum {
 		return nil, nil
 	}
 	return value, nil

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/wal"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
 )
 
@@ -25,7 +27,7 @@ type directoryScan struct {
 	segments segmentlog.Salvager
 }
 
-// scanDirectory fails if a file cannot be opened, which need not be lasting and so is no proof of a loss.
+// scanDirectory fails if a file cannot be opened or a read lacks resources, which need not be lasting and so is no proof of a loss.
 func (s *Salvage) scanDirectory(ctx context.Context, directory string) error {
 	d := &directoryScan{ctx: ctx, salvage: s}
 	d.segments = segmentlog.Salvager{FS: s.fs, IsPlausibleEntry: isPlausibleEntry, VisitEntry: s.addSegmentEntry, VisitBatch: d.scanBatch}
@@ -56,17 +58,38 @@ func (d *directoryScan) scanPath(path string, isWAL bool) error {
 	case info.IsDir(): // A store that was restored and lost again.
 		return d.salvage.scanDirectory(d.ctx, path)
 	}
-	file, err := d.salvage.fs.Open(path)
+	opened, err := d.salvage.fs.Open(path)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	if isWAL {
-		return d.scanWAL(file, info.Size())
-	} else if strings.HasSuffix(path, tableSuffix) {
-		return d.scanTable(file, path)
+	defer opened.Close()
+	file := &scannedFile{File: opened}
+	switch {
+	case isWAL:
+		err = d.scanWAL(file, info.Size())
+	case strings.HasSuffix(path, tableSuffix):
+		err = d.scanTable(file, path)
+	default:
+		err = d.segments.ScanFile(file, path, info.Size())
 	}
-	return d.segments.ScanFile(file, path, info.Size())
+	return cmp.Or(file.resourceErr, err)
+}
+
+// scannedFile keeps the first read error that is a lack of resources, because the scanners skip every failed read as damage.
+type scannedFile struct {
+	vfs.File
+	resourceErr error
+}
+
+func (f *scannedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.resourceErr != nil {
+		return 0, f.resourceErr
+	}
+	count, err := f.File.ReadAt(buffer, offset)
+	if disk.IsResourceExhausted(err) {
+		f.resourceErr = err
+	}
+	return count, err
 }
 
 // borrowedFile keeps a table reader from closing its file.
@@ -144,5 +167,7 @@ func (d *directoryScan) addPair(kind pebble.InternalKeyKind, key, value []byte) 
 }
 
 func (d *directoryScan) logDamage(path string, cause error) {
-	d.salvage.logger.Warn("skipping a damaged part of a lost store", "path", path, "error", cause.Error())
+	if !disk.IsResourceExhausted(cause) {
+		d.salvage.logger.Warn("skipping a damaged part of a lost store", "path", path, "error", cause.Error())
+	}
 }
