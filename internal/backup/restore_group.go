@@ -327,7 +327,9 @@ func (r *groupRestorer) restoreRecords(ctx context.Context, status *api.GroupSta
 			break
 		}
 	}
-	if err != nil {
+	if code := api.GetCode(err); code == api.Code_CODE_FENCED || code == api.Code_CODE_SEALED {
+		return fmt.Errorf("group %s lacks saved records and takes no more, as after a recovery during its restore; delete it and restore again: %w", status.Group, err)
+	} else if err != nil {
 		return err
 	}
 	return r.compareRecords(ctx, true)
