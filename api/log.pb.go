@@ -1943,7 +1943,7 @@ type ImportCheck struct {
 	// If the query has no digest: that of an earlier record with its sha256, which replaced it.
 	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The job's latest record with the query's entry_fingerprint, or with a last_location that has that or the query's source.
-	// It is in STATE_OTHER_SOURCE and has its own digest. It is not set if state is STATE_SAVED or STATE_AMBIGUOUS.
+	// It is in STATE_OTHER_SOURCE and has its own digest. It is not set for STATE_SAVED, and for STATE_AMBIGUOUS only if an alias has matched.
 	// Only the importer can tell a renamed file from a further link to the saved one, so this refuses no append.
 	SameFingerprint *ImportCheck `protobuf:"bytes,7,opt,name=same_fingerprint,json=sameFingerprint,proto3" json:"same_fingerprint,omitempty"`
 	// The record has the file's bytes, and the group has not stored the file's ID for it. An append does

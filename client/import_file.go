@@ -187,7 +187,7 @@ func (f *plannedFile) wasMovedFrom(check *api.ImportCheck) bool {
 	saved, location := check.SavedAs, check.LastLocation
 	source, fingerprint := string(saved.GetSource()), saved.GetFingerprint()
 	switch {
-	case !filepath.IsAbs(source) || f.identity.Fingerprint == 0 || f.identity.HasHardLinks:
+	case !filepath.IsAbs(source) || f.identity.Fingerprint == 0 || f.identity.HasHardLinks && !f.isLastReportedLink(check):
 		return false
 	case f.hasInodeOf(location) || f.hasPathOf(location):
 		fingerprint = location.Fingerprint

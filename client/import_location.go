@@ -33,6 +33,12 @@ func (f *plannedFile) hasPathOf(location *api.ImportLocation) bool {
 	return len(location.GetSource()) > 0 && bytes.Equal(location.Source, f.identity.Source)
 }
 
+// isLastReportedLink reports whether the file has the path and the inode of check.LastLocation, and the saved source is no link to it.
+// Hard links that it has gained since do not make it another file.
+func (f *plannedFile) isLastReportedLink(check *api.ImportCheck) bool {
+	return f.hasPathOf(check.LastLocation) && f.hasInodeOf(check.LastLocation) && !f.isSameFile(string(check.SavedAs.GetSource()))
+}
+
 // ignoreVacatedPaths removes the path from each last location that its file has evidently left. A file at that path is another one.
 func ignoreVacatedPaths(files []*plannedFile) {
 	listedInodes, offsetsOfIDs := make(map[uint64]bool), make(map[uint64]bool)

@@ -177,8 +177,8 @@ func (f *plannedFile) isFurtherLink(saved *api.ImportFile, savedCount uint32) bo
 	return f.Copy != nil || f.ID != "" || f.isSameFile(string(saved.GetSource())) && (saved.GetLinkIndex() == 0 || savedCount > saved.GetLinkIndex())
 }
 
-// findRenamedFiles leaves it to acceptMovedFiles to decide on a missing file whose inode and bytes were saved under another
-// name, and on a file at the last path of a record with its bytes. A further link to a saved file stays missing.
+// findRenamedFiles leaves it to acceptMovedFiles to decide on a missing or ambiguous file whose inode and bytes were saved under
+// another name, and on a file at the last path of a record with its bytes. A further link to a saved file stays missing.
 func findRenamedFiles(files []*plannedFile) {
 	savedCounts := assignLinkIndexes(files)
 	renamed := selectFiles(files, func(f *plannedFile) bool {
@@ -187,7 +187,10 @@ func findRenamedFiles(files []*plannedFile) {
 			return false
 		}
 		if f.check.State == api.ImportCheck_STATE_MISSING {
-			return !f.isFurtherLink(saved.SavedAs, savedCounts[f.identity.EntryFingerprint])
+			return f.isLastReportedLink(saved) || !f.isFurtherLink(saved.SavedAs, savedCounts[f.identity.EntryFingerprint])
+		}
+		if f.check.State == api.ImportCheck_STATE_AMBIGUOUS {
+			return f.wasMovedFrom(saved) // An alias has found a record, which may be another file's.
 		}
 		hasOtherRecord := f.check.State == api.ImportCheck_STATE_OTHER_SOURCE && !f.wasMovedFrom(f.check) || f.hasConflictByName()
 		return hasOtherRecord && f.hasPathOf(saved.LastLocation) && f.wasMovedFrom(saved)

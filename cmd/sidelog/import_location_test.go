@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -41,6 +42,8 @@ func TestImportLocation(t *testing.T) {
 		"RecordOfOtherID":     testImportSkipsNoRecordOfOtherID,
 		"CorrectedSourceOfID": testImportCorrectionAtSourceOfID,
 		"SourceOfID":          testImportAtSourceOfID,
+		"LinkedAfterRename":   testImportLinkedAfterRename,
+		"MovedToSubdirectory": testImportMovedToSubdirectory,
 	})
 }
 
@@ -56,6 +59,27 @@ func (f importFixture) importAndRename() {
 	f.requireImport("p --job-id=j", "A")
 	f.rename("p", "q")
 	f.requireImport("q --job-id=j", "A")
+}
+
+func testImportLinkedAfterRename(f importFixture) {
+	f.importAndRename()
+	require.NoError(f.t, os.Link(filepath.Join(f.root, "q"), filepath.Join(f.root, "backup")))
+	f.requireManifestImport("A", "q x")
+	f.requireImport("q --job-id=j", "A")
+	f.requireRefusal("backup --job-id=j", `backup.*ambiguous`, "A")
+	f.requireManifestImport("AA", "backup y", "q x")
+}
+
+func testImportMovedToSubdirectory(f importFixture) {
+	f.writeFiles("night/p=A")
+	f.requireImport("night --job-id=j", "A")
+	f.writeFiles("night/copy/p=A", "night/done/new=B")
+	f.rename("night/p", "night/done/p")
+	f.requireRefusal("night --job-id=j", `copy/p.*ambiguous`, "A")
+	f.remove("night/copy")
+	for range 2 {
+		f.requireImport("night --job-id=j", "AB")
+	}
 }
 
 func testImportRenamedAndReplacedFile(f importFixture) {

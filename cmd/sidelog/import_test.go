@@ -317,7 +317,9 @@ func testImportOtherPath(f importFixture) {
 		f.requireImport(args, "BA")
 	}
 	f.rename("night", "done")
-	f.requireRefusal("done/sub/p.sst", `ambiguous.*offset 1.*"sub/p.sst"`, "BA")
+	f.writeFiles("copy/sub/p.sst=A")
+	f.requireRefusal("copy/sub/p.sst", `ambiguous.*offset 1.*"sub/p.sst"`, "BA")
+	f.requireImport("done/sub/p.sst", "BA")
 	f.requireImport("done/sub/q.sst", "BA")
 }
 

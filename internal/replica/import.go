@@ -55,7 +55,9 @@ func (q ImportQuery) checkForImporter(find keyFinder) *api.ImportCheck {
 		q.Digest = check.Digest
 	}
 	q.describeLocation(find, saved, check)
-	if check.State == api.ImportCheck_STATE_SAVED || check.State == api.ImportCheck_STATE_AMBIGUOUS {
+	isSavedName := func(alias []byte) bool { return bytes.Equal(alias, check.SavedAs.GetName()) }
+	if check.State == api.ImportCheck_STATE_SAVED ||
+		check.State == api.ImportCheck_STATE_AMBIGUOUS && (q.File.NameIsId || !slices.ContainsFunc(q.File.Aliases, isSavedName)) {
 		return check
 	}
 	moved, movedCheck := q.checkFingerprint(find)
