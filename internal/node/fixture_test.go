@@ -34,6 +34,8 @@ const (
 	format3FixturePath = "testdata/format3.zip"
 	// The same steps wrote format4FixturePath at cluster version 4.
 	format4FixturePath = "testdata/format4.zip"
+	// Three processes at cluster version 4 imported a file, recognized it after a rename, and were killed. The large ballasts are omitted.
+	format4ImportFixturePath = "testdata/format4_import.zip"
 )
 
 var (
@@ -149,6 +151,22 @@ func TestFormat3Fixture(t *testing.T) { checkFixtureWithFileIDs(t, format3Fixtur
 func TestFormat4Fixture(t *testing.T) {
 	const versionBase = 0x3c6ef372fe94f // of group ID 2
 	checkFixtureWithFileIDs(t, format4FixturePath, new(uint64(versionBase+2)))
+}
+
+func TestFormat4ImportFixture(t *testing.T) {
+	const entryFingerprint, fileSystemID = 9103786205578981695, 15640351374708066609
+	runFixtureCluster(t, format4ImportFixturePath, []string{"127.0.0.1:17420", "127.0.0.1:17421", "127.0.0.1:17422"}, func(c *testCluster, _ *placement.Service) {
+		files := testGroup{c, 2}
+		files.requireRecordsOnAll(0, []byte("small"))
+		file := &api.ImportFile{Name: []byte("renamed"), Source: []byte("/renamed"), EntryFingerprint: entryFingerprint, FileSystemId: fileSystemID}
+		query := &api.ImportQuery{File: file, Digest: api.ComputeDigest([]byte("small"))}
+		response, err := files.getLeader().CheckImport(t.Context(), &api.CheckImportRequest{GroupId: files.id, JobId: "job", Files: []*api.ImportQuery{query}})
+		require.NoError(t, err)
+		saved := response.Files[0].SameFingerprint
+		require.Equal(t, uint64(fileSystemID), saved.GetSavedAs().GetFileSystemId())
+		require.Equal(t, uint64(fileSystemID), saved.GetLastLocation().GetFileSystemId())
+		require.Equal(t, "/tmp/fixture/input/moved", string(saved.LastLocation.Source))
+	})
 }
 
 func checkFixtureWithFileIDs(t *testing.T, path string, settingVersion *uint64) {
