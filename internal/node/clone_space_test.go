@@ -7,7 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestRefusedCloneWritesNoEntryToAFullDisk(t *testing.T) {
@@ -23,4 +26,42 @@ func TestRefusedCloneWritesNoEntryToAFullDisk(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		require.Less(t, n.store.GetDiskUsageBytes(), usedBytes+1<<20)
 	})
+}
+
+func TestRecoveredGroupIsTruncatedWithoutRoomForItsThirdVoter(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, _ := createGroupWithPayload(c)
+		survivor, full := c.nodes[0], c.nodes[2]
+		clone, _, err := g.cloneReplica(survivor)
+		require.NoError(t, err)
+		changeMembership := func(kind pb.MembershipChange_Kind, n *testNode) error {
+			change := &pb.MembershipChange{Kind: kind, StoreId: n.StoreID(), DescriptorIndex: clone.getSummary(survivor).Group.Index}
+			_, err := clone.getLeader().ChangeMembership(t.Context(), clone.id, change)
+			return err
+		}
+		// Other groups leave the node more free bytes than the payload has, but less than the reserve of a catch-up.
+		otherBytes := full.files.GetSpace().AvailableBytes - 2*disk.ComputeUnitBytes(full.options.MaxDiskBytes, 0)
+		full.files.GetAccount().AddSideBytes(otherBytes)
+		for _, n := range c.nodes[1:] {
+			require.NoError(t, changeMembership(pb.MembershipChange_KIND_ADD_LEARNER, n))
+		}
+		time.Sleep(time.Minute)
+		require.NoError(t, changeMembership(pb.MembershipChange_KIND_PROMOTE, c.nodes[1]))
+		promotionError := changeMembership(pb.MembershipChange_KIND_PROMOTE, full)
+		_, violation := clone.getLeader().Execute(t.Context(), &api.CommandRequest{
+			GroupId: clone.id, Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{BeforeOffset: 1}},
+		})
+		if violation != nil {
+			require.ErrorContains(t, violation, "it has 2 voters, and writes need 3")
+		}
+
+		if promotionError != nil {
+			full.files.GetAccount().AddSideBytes(-otherBytes)
+			clone.waitUntilCaughtUp(full)
+			waitUntil(t, "the node with added space is promoted", func() bool { return changeMembership(pb.MembershipChange_KIND_PROMOTE, full) == nil })
+		}
+		require.NoError(t, clone.tryTruncation(1))
+		knownbug.ExpectFailure(t, "The recovery of a full cluster can leave groups that cannot be truncated", violation)
+	}, func(n *testNode) { n.options.MaxDiskBytes = 64 << 20 })
 }
