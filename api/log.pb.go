@@ -304,8 +304,12 @@ type AppendOptions struct {
 	// The records' original time. A group requires it during a Restore, and
 	// refuses it otherwise. It needs the admin role.
 	RestoredTimeUnixMs *int64 `protobuf:"varint,13,opt,name=restored_time_unix_ms,json=restoredTimeUnixMs,proto3,oneof" json:"restored_time_unix_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A restored group refuses the append with CODE_CONFLICT, unless it is a
+	// duplicate. An importer sets it if its CheckImport saw no finished restore,
+	// because only a check recognizes a renamed file. Earlier releases ignore it.
+	RefuseIfRestored bool `protobuf:"varint,14,opt,name=refuse_if_restored,json=refuseIfRestored,proto3" json:"refuse_if_restored,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AppendOptions) Reset() {
@@ -399,6 +403,13 @@ func (x *AppendOptions) GetRestoredTimeUnixMs() int64 {
 		return *x.RestoredTimeUnixMs
 	}
 	return 0
+}
+
+func (x *AppendOptions) GetRefuseIfRestored() bool {
+	if x != nil {
+		return x.RefuseIfRestored
+	}
+	return false
 }
 
 // ImportFile, the job ID and the record's digest identify a file of an import.
@@ -4468,7 +4479,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\x12+\n" +
 	"\x11previous_sequence\x18\x04 \x01(\x04R\x10previousSequence\x12\x1d\n" +
 	"\n" +
-	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\xee\x03\n" +
+	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\x9c\x04\n" +
 	"\rAppendOptions\x120\n" +
 	"\bproducer\x18\x01 \x01(\v2\x14.sidelog.v1.ProducerR\bproducer\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12,\n" +
@@ -4480,7 +4491,8 @@ const file_api_log_proto_rawDesc = "" +
 	"\vimport_file\x18\v \x01(\v2\x16.sidelog.v1.ImportFileR\n" +
 	"importFile\x122\n" +
 	"\x06stream\x18\f \x01(\v2\x1a.sidelog.v1.StreamPositionR\x06stream\x126\n" +
-	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01B\x12\n" +
+	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01\x12,\n" +
+	"\x12refuse_if_restored\x18\x0e \x01(\bR\x10refuseIfRestoredB\x12\n" +
 	"\x10_expected_offsetB\x19\n" +
 	"\x17_snapshot_covers_beforeB\x18\n" +
 	"\x16_restored_time_unix_ms\"\xb2\x05\n" +

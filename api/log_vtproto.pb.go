@@ -84,6 +84,7 @@ func (m *AppendOptions) CloneVT() *AppendOptions {
 	r.JobId = m.JobId
 	r.ImportFile = m.ImportFile.CloneVT()
 	r.Stream = m.Stream.CloneVT()
+	r.RefuseIfRestored = m.RefuseIfRestored
 	if rhs := m.ExpectedOffset; rhs != nil {
 		tmpVal := *rhs
 		r.ExpectedOffset = &tmpVal
@@ -1638,6 +1639,9 @@ func (this *AppendOptions) EqualVT(that *AppendOptions) bool {
 		return false
 	}
 	if p, q := this.RestoredTimeUnixMs, that.RestoredTimeUnixMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.RefuseIfRestored != that.RefuseIfRestored {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3890,6 +3894,16 @@ func (m *AppendOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefuseIfRestored {
+		i--
+		if m.RefuseIfRestored {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.RestoredTimeUnixMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RestoredTimeUnixMs))
@@ -7692,6 +7706,9 @@ func (m *AppendOptions) SizeVT() (n int) {
 	if m.RestoredTimeUnixMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RestoredTimeUnixMs))
 	}
+	if m.RefuseIfRestored {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9781,6 +9798,26 @@ func (m *AppendOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RestoredTimeUnixMs = &v
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefuseIfRestored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefuseIfRestored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19187,6 +19224,26 @@ func (m *AppendOptions) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RestoredTimeUnixMs = &v
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefuseIfRestored", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefuseIfRestored = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

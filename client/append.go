@@ -43,6 +43,7 @@ type appendSettings struct {
 	importFile           *api.ImportFile
 	stream               *api.StreamPosition
 	restoredTimeUnixMs   *int64
+	refuseIfRestored     bool
 	// isBlocking is set if the caller waits for the result.
 	isBlocking bool
 }
@@ -104,6 +105,7 @@ func (s *appendSettings) fillOptions(options *api.AppendOptions) {
 	options.IdempotencyKey, options.Epoch = s.key, s.epoch
 	options.ExpectedOffset, options.SnapshotCoversBefore = s.expectedOffset, s.snapshotCoversBefore
 	options.JobId, options.ImportFile, options.Stream = s.jobID, s.importFile, s.stream
+	options.RefuseIfRestored = s.refuseIfRestored
 	options.RestoredTimeUnixMs = s.restoredTimeUnixMs
 }
 

@@ -226,6 +226,7 @@ func (f *plannedFile) lacksIdentity() bool { return f.lacksID || f.lacksLocation
 func (f *plannedFile) buildSettings(digest []byte) appendSettings {
 	settings := applyOptions(append([]AppendOption{WithMetadata(f.identity.Name)}, f.Options...))
 	settings.jobID, settings.importFile, settings.digest, settings.key = f.plan.options.JobID, f.identity, digest, ""
+	settings.refuseIfRestored = f.plan.hasCheckBeforeRestore
 	if digest != nil {
 		settings.key = api.FormatImportKey(settings.jobID, f.identity.Name, digest, f.identity.Copy)
 	}

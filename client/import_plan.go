@@ -48,6 +48,8 @@ type groupPlan struct {
 	// router serves all checks, so that each tries the next replica.
 	router *leaderRouter
 	limits groupLimits
+	// hasCheckBeforeRestore is set once a check saw no finished restore. Its answers lack the files that a later restore adds.
+	hasCheckBeforeRestore bool
 	// queryTimeoutCount counts the queries that timed out. Each lengthens the next timeout, so a slow group is checked in the end.
 	queryTimeoutCount int
 	// queryRefusal, if set, fails the queries of the current check, which still inspects the files.
@@ -433,6 +435,9 @@ func (g *groupPlan) queryChunk(ctx context.Context, files []*plannedFile) error 
 		return err
 	}
 	g.limits = newGroupLimits(response)
+	if len(files) > 0 && !response.Status.GetRestore().GetFinished() {
+		g.hasCheckBeforeRestore = true
+	}
 	for index, file := range files {
 		if file.check = response.Files[index]; len(file.check.Digest) > 0 {
 			file.result.Digest = file.check.Digest

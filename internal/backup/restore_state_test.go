@@ -18,6 +18,12 @@ import (
 
 func TestRestoredState(t *testing.T) {
 	runCases(t, map[string]func(fixture){
+		"an earlier import check admits no inline file": func(f fixture) {
+			checkRenamedFileIsSavedOnce(f, 1)
+		},
+		"an earlier import check admits no sideloaded file": func(f fixture) {
+			checkRenamedFileIsSavedOnce(f, api.SideloadThresholdBytes)
+		},
 		"an unfinished group refuses the commands of other callers": func(f fixture) {
 			ctx, group, id := f.Context(), f.createGroup("exclusive"), make([]byte, api.DigestBytes)
 			step := &api.CommandRequest{Command: &api.CommandRequest_Restore{Restore: &api.Restore{Id: id}}}
