@@ -16,6 +16,7 @@ func TestOrderAfterAFailure(t *testing.T) {
 	f := startFixture(t, devcluster.Config{})
 	f.run("ExpiredCall", testOrderedAppenderStopsAtAnExpiredCall)
 	f.run("RefusedCall", testOrderedAppenderStopsAtARefusedCall)
+	f.run("Duplicate", testOrderedAppenderReportsNoDuplicateAfterAFailure)
 	f.run("OversizedRecord", testOversizedOrderedAppendIsNotSent)
 	f.run("LargeRecord", testLargeOrderedAppendIsSideloaded)
 	f.run("LateAppend", testLateAppendDoesNotFollowAnUpload)
@@ -59,6 +60,30 @@ func testOrderedAppenderStopsAtARefusedCall(t *testing.T, f *fixture) {
 	requireRefused(t, <-fromCallback, api.Code_CODE_CONFLICT)
 	requireRefused(t, <-later, api.Code_CODE_CONFLICT)
 	require.Equal(t, []string{"first", "before"}, f.readAll(group))
+}
+
+// A node answers a duplicate key without checking that the previous append is in the log.
+func testOrderedAppenderReportsNoDuplicateAfterAFailure(t *testing.T, f *fixture) {
+	created := f.createGroup()
+	for _, key := range []string{"a", "b"} {
+		_, err := created.Append(f.ctx, []byte(key), client.WithKey(key))
+		require.NoError(t, err)
+	}
+	group, _, release := blockFirstSend(f, created, 0)
+	appender := group.NewOrderedAppender()
+	// The node refuses "new" as out of order, and the client sends it again.
+	firstDuplicate, added := startOrderedAppend(f.ctx, appender, "a", client.WithKey("a")), startOrderedAppend(f.ctx, appender, "new")
+	secondDuplicate := startOrderedAppend(f.ctx, appender, "b", client.WithKey("b"))
+	refused := startOrderedAppend(f.ctx, appender, "other bytes", client.WithKey("a"))
+	laterDuplicate, later := startOrderedAppend(f.ctx, appender, "b", client.WithKey("b")), startOrderedAppend(f.ctx, appender, "later")
+	release()
+	for _, result := range []<-chan error{firstDuplicate, added, secondDuplicate} {
+		require.NoError(t, <-result)
+	}
+	requireRefused(t, <-refused, api.Code_CODE_KEY_CONFLICT)
+	requireRefused(t, <-laterDuplicate, api.Code_CODE_CONFLICT)
+	requireRefused(t, <-later, api.Code_CODE_CONFLICT)
+	require.Equal(t, []string{"a", "b", "first", "new"}, f.readAll(group))
 }
 
 // A node would end the stream, which the appends of other groups share.

@@ -34,6 +34,9 @@ type pipeline struct {
 	// stopsAtFailure makes one batch's failure fail all later ones. The server
 	// refuses those in flight, whose predecessor is not in the log.
 	stopsAtFailure bool
+	// ordersDuplicates accepts the duplicate of an older key only once all earlier
+	// batches have succeeded. The server answers one without checking its predecessor.
+	ordersDuplicates bool
 
 	mutex      sync.Mutex
 	head, tail *batch
@@ -286,7 +289,9 @@ func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, du
 	b.requestID = 0
 	p.inFlightCount--
 	p.hasProgress = true
-	if response.Error == nil {
+	if p.ordersDuplicates && response.Duplicate && !response.OwnAttempt && b.settings.key != "" && (b != p.head || b.isSkipped) {
+		p.isRecovering, p.needsRewind = true, true // b is resent or skipped, as after CODE_OUT_OF_ORDER.
+	} else if response.Error == nil {
 		b.isUnknown = false
 		b.complete(p.group.newAppendResult(response, b.settings.key != ""), nil, due)
 		if p.isRecovering && !p.needsRewind {

@@ -27,7 +27,7 @@ type OrderedAppender struct{ appends pipeline }
 
 // NewOrderedAppender returns an appender that is independent of the group's other appends.
 func (g *Group) NewOrderedAppender() *OrderedAppender {
-	appender := &OrderedAppender{appends: pipeline{stopsAtFailure: true}}
+	appender := &OrderedAppender{appends: pipeline{stopsAtFailure: true, ordersDuplicates: true}}
 	appender.appends.initialize(g)
 	return appender
 }
