@@ -3,9 +3,11 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
@@ -14,11 +16,15 @@ const (
 	maxKeyCount = replica.MaxKeyCount
 )
 
+// errPruningDeferred ends a scan whose deletions would need the ballasts.
+var errPruningDeferred = errors.New("no disk space for the deletions of idempotency keys")
+
 // keyPruner deletes idempotency keys. Replicas need not prune alike: each keeps at least the keys that the API promises.
 type keyPruner struct {
 	ctx     context.Context
 	store   *logstore.Store
 	writer  *logstore.Writer
+	space   *disk.Account
 	workers workerList
 	cluster *clusterRecord
 
@@ -28,11 +34,15 @@ type keyPruner struct {
 }
 
 func (n *Node) newKeyPruner() *keyPruner {
-	return &keyPruner{ctx: n.ctx, store: n.store, writer: n.writer, workers: n.workers, cluster: n.clusterRecord, prunedCounts: map[uint64]uint64{}}
+	return &keyPruner{
+		ctx: n.ctx, store: n.store, writer: n.writer, space: n.files.GetAccount(), workers: n.workers, cluster: n.clusterRecord,
+		prunedCounts: map[uint64]uint64{},
+	}
 }
 
 // pruneDueGroups deletes expired idempotency keys. It scans a
 // group when it may be well over maxKeyCount, and otherwise once an hour.
+// On a full file system the keys outlive their limits, until a step finds room.
 func (p *keyPruner) pruneDueGroups() error {
 	const stepsPerFullScan = 60
 	views, err := listPages(p.ctx, p.workers, (*replica.Set).AddKeyedPage)
@@ -44,11 +54,16 @@ func (p *keyPruner) pruneDueGroups() error {
 		if pruned, ok := p.prunedCounts[groupID]; err != nil || (ok && view.KeyCount < pruned+maxKeyCount/4) {
 			continue
 		}
+		if !p.space.HasBackgroundRoom() {
+			return nil
+		}
+		if err = p.pruneKeys(view); errors.Is(err, errPruningDeferred) {
+			return nil
+		}
 		// Without an agreed time nothing expires, so the next step scans again.
 		if view.Now.EarliestUnixMs > 0 {
 			p.prunedCounts[groupID] = view.KeyCount
 		}
-		err = p.pruneKeys(view)
 	}
 	return err
 }
@@ -122,8 +137,15 @@ func (p *keyPruner) pruneKeys(view *replica.View) error {
 		default:
 			return ageMs > keyLifetime.Milliseconds() || sequence < minSequence
 		}
-	}, func(write *logstore.Write) error { return p.writer.Commit(p.ctx, write) })
+	}, p.commitDeletions)
 	return cmp.Or(err, c.err)
+}
+
+func (p *keyPruner) commitDeletions(write *logstore.Write) error {
+	if !p.space.HasBackgroundRoom() {
+		return errPruningDeferred
+	}
+	return p.writer.Commit(p.ctx, write)
 }
 
 // getKeyExpiryTime returns the Unix time in milliseconds against which the ages of the

@@ -79,6 +79,15 @@ func (a *Account) ChargeCommandRoom(entryBytes int64) {
 	a.updateAccount(func() { a.commandRoom.remainingBytes -= entryBytes })
 }
 
+// HasBackgroundRoom reports whether a commit that can wait, and that frees space only after a compaction, leaves the ballasts alone (I15).
+// It ignores the cap, and its threshold is below the end of the quorum room, so that a node which its own data has filled still has this room.
+func (a *Account) HasBackgroundRoom() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	_, disk := a.getLimitsLocked()
+	return disk.availableBytes >= disk.unitBytes/4 && SpaceLevel(a.level.Load()) < SpaceReserveLow
+}
+
 // GetCommitRoomBytes returns the free space and the parts of the ballasts that commits use before the compaction ballast.
 func (a *Account) GetCommitRoomBytes() int64 {
 	a.mu.Lock()
