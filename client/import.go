@@ -133,6 +133,9 @@ type ImportResult struct {
 	IsAmbiguous bool
 	// IsBlocked is set if Err is the consequence of another file's failure.
 	IsBlocked bool
+	// HasRecord is set if the file is a duplicate, and Err only kept the group from storing its new path, inode or ID.
+	// A retry in a part of the list must omit IsCorrection, which would save the file again if that part lacks its successor.
+	HasRecord bool
 	// Copy is set if the identity of a failed file depends on files of the full list that have not failed.
 	Copy *uint32
 	// Err is CODE_KEY_CONFLICT for a file that is ambiguous or differs from the saved one, and

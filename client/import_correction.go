@@ -23,7 +23,7 @@ func (f *plannedFile) hasConflictByName() bool {
 }
 
 // checkMovedCorrections puts a moved file in conflict if it is a correction and other bytes have superseded its record.
-// Any other such file is a duplicate, because those bytes may be a new file at its former path. They are if that file is listed too.
+// Any other such file is a duplicate, because those bytes may be a new file at its former path. They are if that file is listed too, or is at its OtherOffsets.
 func checkMovedCorrections(files []*plannedFile) {
 	superseded := selectFiles(files, func(f *plannedFile) bool { return f.IsCorrection && f.isSaved() && f.check.SupersededByOffset != nil })
 	if len(superseded) == 0 {
@@ -35,7 +35,9 @@ func checkMovedCorrections(files []*plannedFile) {
 		listedOffsets[offset], latestOffsetsByOrigin[origin] = true, max(latestOffsetsByOrigin[origin], offset)
 	}
 	for _, file := range superseded {
-		if check := file.check; !listedOffsets[*check.SupersededByOffset] && latestOffsetsByOrigin[getOriginOffset(check)] == check.Result.GetOffset() {
+		check := file.check
+		isSuccessorListed := listedOffsets[*check.SupersededByOffset] || file.hasOtherOffset(*check.SupersededByOffset)
+		if !isSuccessorListed && latestOffsetsByOrigin[getOriginOffset(check)] == check.Result.GetOffset() {
 			check.State, file.result.MovedFrom = api.ImportCheck_STATE_CONFLICT, ""
 		}
 	}

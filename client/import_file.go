@@ -250,6 +250,9 @@ func (f *plannedFile) reportDone() {
 	case f.isUnknown || hasUnknownOutcome(err):
 		f.result.Err = withOutcome(err, f.isUnknown)
 	}
+	if f.result.Err != nil && f.lacksIdentity() && (f.result.IsBlocked || api.GetCode(f.result.Err) != api.Code_CODE_KEY_CONFLICT) {
+		f.result.HasRecord = true
+	}
 	// Copy would hide a conflict that only the full list shows.
 	if f.result.Err != nil && f.dependsOnList && (f.plan.hasSavedFiles || f.Copy != nil) && (f.result.IsBlocked || api.GetCode(f.result.Err) != api.Code_CODE_KEY_CONFLICT) {
 		f.result.Copy = new(f.identity.Copy)

@@ -2,7 +2,10 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
@@ -25,6 +28,11 @@ func TestImportCorrectionOrigin(t *testing.T) {
 		"FormerInodeShared": testImportCorrectionWithFormerInodeOfSharedName,
 		"ReassignedID":      testImportCorrectionWithReassignedID,
 		"StatusOfMovedID":   testImportStatusOfMovedID,
+		"AfterRollback":     testImportCorrectionAfterRollback,
+		"UnlistedLatest":    testImportCorrectionWithoutLatestVersion,
+		"RemainingBlocked":  testImportCorrectionOfBlockedDuplicate,
+		"RemainingAbsent":   testImportCorrectionOfAbsentDuplicate,
+		"EditedCopy":        testImportEditedCopyWithSiblingBytes,
 	})
 }
 
@@ -131,12 +139,7 @@ func testImportStatusOfMovedID(f importFixture) {
 }
 
 func testImportCorrectionAfterTwoRotations(f importFixture) {
-	f.writeFiles("p=A")
-	f.requireImport("p --job-id=j", "A")
-	f.rename("p", "q")
-	f.writeFiles("p=B")
-	f.requireImport("p --job-id=j --correct="+f.root+"/p", "AB")
-	f.rename("p", "r")
+	f.rotateTwice()
 	f.requireImport("q r --job-id=j", "AB")
 	f.requireImport("q r --job-id=j --correct="+f.root+"/q --correct="+f.root+"/r", "AB")
 }
@@ -165,4 +168,90 @@ func testImportCorrectionListedAfterMove(f importFixture) {
 	for range 2 {
 		f.requireImport("old --job-id=j --correct="+f.root+"/old/p", "ABA")
 	}
+}
+
+// requireKnownLog ends the test of the known issue title, which leaves knownLetters in the log instead of expectedLetters.
+func (f importFixture) requireKnownLog(title, expectedLetters, knownLetters string) {
+	f.t.Helper()
+	var violation error
+	if letters := f.readLetters(); letters != expectedLetters {
+		require.Equal(f.t, knownLetters, letters)
+		violation = fmt.Errorf("the log is %s, expected %s", letters, expectedLetters)
+	}
+	knownbug.ExpectFailure(f.t, title, violation)
+}
+
+func testImportCorrectionAfterRollback(f importFixture) {
+	f.writeFiles("a/p=A")
+	f.requireImport("a --job-id=j", "A")
+	f.rename("a", "old")
+	f.requireImport("old --job-id=j", "A")
+	f.writeFiles("a/p=B")
+	f.requireImport("a --job-id=j --correct="+f.root+"/a/p", "AB")
+	f.remove("a")
+	f.requireImport("old --job-id=j --correct="+f.root+"/old/p", "ABA")
+	f.writeFiles("a/p=B")
+	f.run(f.buildArgs("a --job-id=j --correct=" + f.root + "/a/p")...)
+	f.requireKnownLog("After a rollback from a moved file, the superseded correction is a duplicate", "ABAB", "ABA")
+}
+
+func testImportCorrectionWithoutLatestVersion(f importFixture) {
+	f.writeFiles("a/p=A")
+	f.requireImport("a --job-id=j", "A")
+	f.rename("a", "old")
+	f.requireImport("old --job-id=j", "A")
+	for _, expectedLetters := range []string{"AB", "ABC"} {
+		letter := expectedLetters[len(expectedLetters)-1:]
+		f.writeFiles("a/p=" + letter)
+		f.requireImport("a/p --job-id=j --correct="+f.root+"/a/p", expectedLetters)
+		f.rename("a/p", letter)
+		f.requireImport(letter+" --job-id=j", expectedLetters)
+	}
+	f.run(f.buildArgs("old/p B --job-id=j --correct=" + f.root + "/old/p --correct=" + f.root + "/B")...)
+	f.requireKnownLog("`--correct` can save a moved file again beside its successor", "ABC", "ABCA")
+}
+
+// rotateTwice leaves the saved file A at q, and its correction B at r.
+func (f importFixture) rotateTwice() {
+	f.writeFiles("p=A")
+	f.requireImport("p --job-id=j", "A")
+	f.rename("p", "q")
+	f.writeFiles("p=B")
+	f.requireImport("p --job-id=j --correct="+f.root+"/p", "AB")
+	f.rename("p", "r")
+}
+
+// writeRemainingCorrections imports paths, of which one is absent, with --correct for q and r. It returns the path of the remaining manifest.
+func (f importFixture) writeRemainingCorrections(paths string) string {
+	remaining := filepath.Join(f.t.TempDir(), "remaining.csv")
+	f.requireRefusal(paths+" --job-id=j --keep-going --correct="+f.root+"/q --correct="+f.root+"/r --remaining="+remaining, `no such file`, "AB")
+	return remaining
+}
+
+func testImportCorrectionOfBlockedDuplicate(f importFixture) {
+	f.rotateTwice()
+	remaining := f.writeRemainingCorrections("r late q")
+	f.writeFiles("late=C")
+	for range 2 {
+		f.run("import", "--manifest", remaining)
+		f.requireLog("ABC")
+	}
+}
+
+func testImportCorrectionOfAbsentDuplicate(f importFixture) {
+	f.rotateTwice()
+	f.rename("q", "absent")
+	remaining := f.writeRemainingCorrections("r q")
+	f.rename("absent", "q")
+	f.run("import", "--manifest", remaining)
+	f.requireLog("AB")
+}
+
+func testImportEditedCopyWithSiblingBytes(f importFixture) {
+	f.writeFiles("night/m0/p=A", "night/m1/p=B", "copy/m0/p=B", "copy/m1/p=B")
+	f.requireImport("night/m0 night/m1 --job-id=j", "AB")
+	if _, _, err := f.tryRun(f.buildArgs("copy/m0 copy/m1 --job-id=j --skip-ambiguous")...); err != nil {
+		f.requireLog("AB") // A refusal is the expected result.
+	}
+	f.requireKnownLog("`--skip-ambiguous` can accept an edited file of a copied directory", "AB", "ABB")
 }

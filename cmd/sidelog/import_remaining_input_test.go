@@ -34,6 +34,14 @@ func TestImportRemainingKeepsInputFiles(t *testing.T) {
 	// A file that is not an input is replaced.
 	f.requireImport("in/q --remaining="+inputPath, "B")
 	f.run("import", "--manifest", inputPath)
+
+	// A remaining manifest that is listed as a file keeps its rows.
+	f.requireRefusal("late --remaining="+inputPath, `no such file`, "B")
+	rows := readFile(t, inputPath)
+	for _, name := range []string{"in/p", "link"} {
+		f.requireRefusal(name+" --remaining="+inputPath, `is the input file`, "B")
+		require.Contains(t, readFile(t, inputPath), rows)
+	}
 }
 
 func TestImportRemainingKeepsInputsOfOtherShardsAndIsNeverImported(t *testing.T) {

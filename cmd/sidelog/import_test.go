@@ -56,13 +56,17 @@ func (f importFixture) buildArgs(text string) []string {
 	return args
 }
 
-func (f importFixture) requireLog(expectedLetters string) {
+func (f importFixture) readLetters() (letters string) {
 	f.t.Helper()
-	letters := ""
 	for _, record := range runJSONLines[recordOutput](f.shell, "read", f.group) {
 		letters += string(record.Data[:min(1, len(record.Data))])
 	}
-	require.Equal(f.t, expectedLetters, letters)
+	return letters
+}
+
+func (f importFixture) requireLog(expectedLetters string) {
+	f.t.Helper()
+	require.Equal(f.t, expectedLetters, f.readLetters())
 }
 
 func (f importFixture) requireImport(args, expectedLetters string) {

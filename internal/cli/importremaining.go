@@ -50,7 +50,7 @@ func (c *importCommand) findRemainingInput(entries []importEntry) (string, error
 		return findEntryByPath(entries, c.remainingPath), nil
 	}
 	if isManifest, err := isRemainingManifest(c.remainingPath); isManifest || c.readsRemaining() || err != nil {
-		return "", err
+		return findEntryOfFile(entries, c.remainingPath, remaining), err
 	}
 	lister := fileLister{report: io.Discard}
 	if err := lister.listEntries(c.command.Context(), entries); err != nil {
@@ -64,7 +64,21 @@ func (c *importCommand) findRemainingInput(entries []importEntry) (string, error
 	return "", nil
 }
 
-// findEntryByPath returns the path of the entry that names the missing file at path, or "".
+// findEntryOfFile returns the path of the entry that is the file at path, whose status is expected, or "".
+// Like the listing, it does not inspect a file with a SHA-256.
+func findEntryOfFile(entries []importEntry, path string, expected fs.FileInfo) string {
+	for _, entry := range entries {
+		if entry.sha256 != nil {
+			continue
+		}
+		if actual, _ := os.Stat(entry.path); os.SameFile(actual, expected) {
+			return entry.path
+		}
+	}
+	return findEntryByPath(entries, path)
+}
+
+// findEntryByPath returns the path of the entry that names the existing or missing file at path, or "".
 func findEntryByPath(entries []importEntry, path string) string {
 	directory, name := filepath.Split(path)
 	expected, _ := os.Stat(directory + ".") // A missing directory is the same as no other.

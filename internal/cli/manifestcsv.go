@@ -261,7 +261,8 @@ func writeRemainingManifest(path, jobID string, files []importFile, results []cl
 			if results == nil || result.Err != nil {
 				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s,%s,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
 					quoteField(file.id), quoteField(jobID), formatOptional(file.epoch), formatPath(file.directory), formatOptional(cmp.Or(result.Copy, file.copyIndex)),
-					formatOptional(file.defaultEpoch), file.isCorrection, quoteField(file.relativePath), formatSavedOffsets(file, hasUncertainCopy, newOffsets), file.includesHidden)
+					formatOptional(file.defaultEpoch), file.isCorrection && !result.HasRecord, quoteField(file.relativePath),
+					formatSavedOffsets(file, hasUncertainCopy, newOffsets), file.includesHidden)
 			}
 		}
 		return writer.Flush()
