@@ -15,6 +15,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/backup/backuppb"
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // Format 1 keeps one copy of each group, without keys, in the directory of its name:
@@ -39,7 +40,9 @@ func (d *Directory) listFormat1Groups() (names []string, hasLog bool, err error)
 		if api.ValidateName("group", name) != nil {
 			continue
 		}
-		if info, err := d.fs.Stat(d.joinPath(name)); err != nil || !info.IsDir() {
+		if info, err := d.fs.Stat(d.joinPath(name)); disk.IsResourceExhausted(err) {
+			return nil, false, err
+		} else if err != nil || !info.IsDir() {
 			continue
 		}
 		names = append(names, name)

@@ -26,6 +26,7 @@ import (
 	"github.com/milvale/sidelog/internal/peer/transfer"
 	"github.com/milvale/sidelog/internal/peer/transport"
 	"github.com/milvale/sidelog/internal/scheduler"
+	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
@@ -258,10 +259,11 @@ func (n *Node) Close() (err error) {
 }
 
 // correctTables reports whether the next Open may find the store intact, because the failure's cause may have been undone (I13).
+// A search that lacked resources counts too, since it is repeated when the damage is found again.
 func (n *Node) correctTables() bool {
 	paths, err := logstore.CorrectTables(n.directory.FS(), n.config.Directory, n.Err())
 	if len(paths) > 0 || err != nil {
 		n.config.Logger.Warn("searched the main store's tables for altered bytes", "corrected_paths", paths, "error", err)
 	}
-	return len(paths) > 0
+	return len(paths) > 0 || disk.IsResourceExhausted(err)
 }

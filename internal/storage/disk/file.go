@@ -103,3 +103,22 @@ func IsUnreadable(err error) bool {
 func IsResourceExhausted(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
+
+// ScannedFile keeps the first read error that is a lack of resources, for a scanner that skips every failed read as damage.
+// The result of the scan is invalid if ResourceErr is set.
+type ScannedFile struct {
+	vfs.File
+	ResourceErr error
+}
+
+// ReadAt fails without a read once ResourceErr is set.
+func (f *ScannedFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.ResourceErr != nil {
+		return 0, f.ResourceErr
+	}
+	count, err := f.File.ReadAt(buffer, offset)
+	if IsResourceExhausted(err) {
+		f.ResourceErr = err
+	}
+	return count, err
+}

@@ -121,7 +121,10 @@ func (d *Directory) CheckMarkers(store *logstore.Store) (isCopy bool, err error)
 	if err != nil {
 		return false, err
 	}
-	position, isStampFileRestored := d.readStampFile()
+	position, isStampFileRestored, err := d.readStampFile()
+	if err != nil {
+		return false, err
+	}
 	isCopy = isStampFileRestored || (hadMarker != nil && len(names) == 0)
 	record, positions := d.GetRecord(), []logstore.SyncPosition{position}
 	for _, name := range names {
@@ -142,14 +145,17 @@ func (d *Directory) CheckMarkers(store *logstore.Store) (isCopy bool, err error)
 
 // readStampFile returns the zero position if the file is missing or torn. A node only ever
 // wrote to the file, so a change time that is not its modification time is that of a restore.
-func (d *Directory) readStampFile() (position logstore.SyncPosition, isRestored bool) {
+func (d *Directory) readStampFile() (position logstore.SyncPosition, isRestored bool, _ error) {
 	data, err := d.ReadFile(stampFileName)
+	if disk.IsResourceExhausted(err) {
+		return position, false, err
+	}
 	isRestored = err == nil && !isInMemory(d.fs) && hasChangedSinceWrite(d.Join(stampFileName))
 	if count, err := binary.Decode(data, binary.BigEndian, &position); err != nil ||
 		!slices.Equal(data[count:], binary.BigEndian.AppendUint64(nil, xxh3.Hash(data[:count]))) {
 		position = logstore.SyncPosition{}
 	}
-	return position, isRestored
+	return position, isRestored, nil
 }
 
 // createMarker replaces all markers with a new one. The directory has one at every moment.

@@ -63,7 +63,7 @@ func (d *directoryScan) scanPath(path string, isWAL bool) error {
 		return err
 	}
 	defer opened.Close()
-	file := &scannedFile{File: opened}
+	file := &disk.ScannedFile{File: opened}
 	switch {
 	case isWAL:
 		err = d.scanWAL(file, info.Size())
@@ -72,24 +72,7 @@ func (d *directoryScan) scanPath(path string, isWAL bool) error {
 	default:
 		err = d.segments.ScanFile(file, path, info.Size())
 	}
-	return cmp.Or(file.resourceErr, err)
-}
-
-// scannedFile keeps the first read error that is a lack of resources, because the scanners skip every failed read as damage.
-type scannedFile struct {
-	vfs.File
-	resourceErr error
-}
-
-func (f *scannedFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if f.resourceErr != nil {
-		return 0, f.resourceErr
-	}
-	count, err := f.File.ReadAt(buffer, offset)
-	if disk.IsResourceExhausted(err) {
-		f.resourceErr = err
-	}
-	return count, err
+	return cmp.Or(file.ResourceErr, err)
 }
 
 // borrowedFile keeps a table reader from closing its file.

@@ -3,6 +3,8 @@ package segmentlog
 import (
 	"fmt"
 	"slices"
+
+	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
 // Pebble treats most altered records of its WAL as a torn tail, and then opens with earlier rows.
@@ -30,11 +32,12 @@ func (l *Log) checkUnindexedSurvivors() error {
 
 // readCheckpointSequence returns the highest sequence in the intact headers of a segment of survivors.
 func (l *Log) readCheckpointSequence(s *segment) (sequence uint64, err error) {
-	file, err := openSegment(l.config.FS, s)
+	opened, err := openSegment(l.config.FS, s)
 	if err != nil {
 		return 0, err
 	}
-	defer file.Close()
+	defer opened.Close()
+	file := &disk.ScannedFile{File: opened}
 	seed := computeSeed(l.salt, s.number)
 	for offset := int64(0); offset < s.sizeBytes; {
 		if header, isValid := decodeHeader(readIntactPages(file, nil, offset, headerBytes), seed, offset); isValid {
@@ -43,7 +46,7 @@ func (l *Log) readCheckpointSequence(s *segment) (sequence uint64, err error) {
 			offset = findNextHeader(file, seed, offset, s.sizeBytes)
 		}
 	}
-	return sequence, nil
+	return sequence, file.ResourceErr
 }
 
 // keepUnindexedSurvivors keeps each segment of survivors that no row locates while a

@@ -3,6 +3,7 @@ package segmentlog
 import (
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // findWAL returns the path and the size of Pebble's first WAL.
@@ -97,4 +99,22 @@ func TestSurvivorsNameACheckpointThatIsSavedBesideTheirCopy(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, l.tail.sequence, sequence)
 	})
+}
+
+func TestReadWithoutResourcesDoesNotFreeSurvivors(t *testing.T) {
+	l := startFormat3Log(t, new(false))
+	path, activatedBytes := l.findWAL()
+	l.commitFrames(3)
+	l.compact()
+	survivors := l.listSegmentPaths()
+	require.NoError(t, localfile.SyncDirectoryFS(l.fs, testDirectory))
+	image := l.loadCrashImage(1)
+	image.flipBit(path, activatedBytes+16)
+	image.space.Store(&Space{IsShort: true})
+	rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: l.fs.PathBase(survivors[0]), Error: faultfs.EMFILE}
+	require.NoError(t, image.fs.SetFaults(faultfs.Faults{Rules: []faultfs.Rule{rule}}))
+	err := image.open()
+	require.Equal(t, survivors, image.listSegmentPaths())
+	require.ErrorIs(t, err, syscall.EMFILE)
+	require.NotErrorIs(t, err, ErrDamaged)
 }
