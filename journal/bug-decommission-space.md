@@ -34,3 +34,5 @@ An independent model tester of placement fixes found the first two bugs on real 
 - **Cause:** between a promotion and the group's next step, the copy counted neither as planned nor as unreported. A sweep then gave its room to another group, and a waiting one no longer fitted.
 - **Fix:** the sweep first counts finished copies as unreported.
 - **Test:** `TestSweepCountsACopyThatHasJustFinished`.
+
+**Cost,** measured by an independent model reviewer: during such a wait each sweep rewrites the waiting groups' targets, which adds 28.5 kB/s to the meta log for 200 groups. Compaction kept it at about 600 kB.

@@ -99,7 +99,7 @@ func (l *leader) recoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 			return c.HasRecoveryTarget(former.GroupId, recovery.Recipient.StoreId) && c.CheckRecoveryVersion() == nil
 		})
 		err = l.tryRecipients(ctx, recovery, func() (err error) {
-			response, err = l.replaceGroup(ctx, request, former, sourceIDs, addresses, recovery, divergenceOffset)
+			response, err = l.replaceGroup(ctx, request, former, sourceIDs, addresses, recovery, divergenceOffset, lastTerm)
 			return err
 		})
 	}
@@ -292,8 +292,9 @@ func (l *leader) tryRecipients(ctx context.Context, recovery *metapb.RecoverRepl
 }
 
 // replaceGroup replaces former, which is the first of formerIDs. The others are its predecessors. addresses holds the answering stores.
+// sourceTerm is the last term of the log that chooseSources has chosen.
 func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequest, former *pb.Descriptor, formerIDs []uint64,
-	addresses map[uint64]string, recovery *metapb.RecoverReplicaRequest, divergenceOffset uint64,
+	addresses map[uint64]string, recovery *metapb.RecoverReplicaRequest, divergenceOffset, sourceTerm uint64,
 ) (*api.RecoverGroupResponse, error) {
 	clone, storeID, formerID := recovery.Clone, recovery.Recipient.StoreId, former.GroupId
 	err := l.update(ctx, func(c *control.Controller) (err error) {
@@ -340,7 +341,7 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 		if err := c.CheckMissingVoters(former, replicas, addresses, true); err != nil {
 			return err
 		}
-		replacedLogs := c.DescribeReplacedLogs(describeReplacedLog(former, addresses, replicas, response), clone.SourceGroupId, divergenceOffset)
+		replacedLogs := c.DescribeReplacedLogs(describeReplacedLog(former, addresses, replicas, response, clone.SourceGroupId, sourceTerm), clone.SourceGroupId, divergenceOffset)
 		predecessorIDs := c.ListNextPredecessors(formerIDs)
 		if err := c.FinishRecovery(formerID, clone.Group); err != nil {
 			return err
@@ -360,13 +361,19 @@ func (l *leader) replaceGroup(ctx context.Context, request *api.RecoverGroupRequ
 }
 
 // describeReplacedLog takes the fenced stores' addresses and replicas.
-func describeReplacedLog(former *pb.Descriptor, addresses map[uint64]string, replicas map[uint64]*pb.ReplicaSummary, kept *api.RecoverGroupResponse) *metapb.ReplacedLog {
+func describeReplacedLog(former *pb.Descriptor, addresses map[uint64]string, replicas map[uint64]*pb.ReplicaSummary, kept *api.RecoverGroupResponse,
+	sourceID, sourceTerm uint64,
+) *metapb.ReplacedLog {
 	log := &metapb.ReplacedLog{
 		GroupId: former.GroupId, Config: former, FirstOffset: kept.FirstOffset, IntactOffset: kept.NextOffset, CommittedOffset: kept.CommittedOffset,
 		MergedStoreIds: slices.Sorted(maps.Keys(addresses)),
 	}
 	if len(kept.LostOffsets) > 0 {
 		log.IntactOffset = kept.LostOffsets[0].FirstOffset
+	}
+	// The newest log may be in a lost store, which replicas omits.
+	if sourceID == former.GroupId {
+		log.LastTerm = sourceTerm
 	}
 	for _, replica := range replicas {
 		log.LastTerm = max(log.LastTerm, replica.LastTerm)
