@@ -298,7 +298,10 @@ func (f *plannedFile) isPendingCorrection() bool {
 // unless they were corrected, and include the latest record of their name.
 func isRerun(files []*plannedFile, isSaved func(*plannedFile) bool) bool {
 	var offsets, originalOffsets []uint64
-	for index, file := range slices.DeleteFunc(slices.Clone(files), func(f *plannedFile) bool { return f.hasRecordOfIDListing(files) }) {
+	// The rows of a remaining manifest repeat their OtherOffsets. A scan of all files for each file would be quadratic.
+	withOtherOffsets := slices.DeleteFunc(slices.Clone(files), func(f *plannedFile) bool { return len(f.OtherOffsets) == 0 })
+	withOtherOffsets = slices.CompactFunc(withOtherOffsets, func(a, b *plannedFile) bool { return slices.Equal(a.OtherOffsets, b.OtherOffsets) })
+	for index, file := range slices.DeleteFunc(slices.Clone(files), func(f *plannedFile) bool { return f.hasRecordOfIDListing(withOtherOffsets) }) {
 		if !isSaved(file) && !file.isPendingCorrection() {
 			continue
 		}
