@@ -14,7 +14,8 @@ import (
 // Files on two file systems can have one fingerprint, and the leader reports only the latest record of a fingerprint.
 
 // checkOtherFileSystems precedes findRenamedFiles. It handles each missing file whose fingerprint was saved with another file system ID.
-// That file stays missing if all records with its fingerprint and bytes are evidently those of other files. Otherwise it is ambiguous.
+// That file stays missing if all records with its fingerprint and bytes are those of other listed files. Otherwise it is ambiguous,
+// even if both file systems are mounted, because one may be a block-level copy of the other.
 func (g *groupPlan) checkOtherFileSystems(ctx context.Context, files []*plannedFile) error {
 	missing := selectFiles(files, func(f *plannedFile) bool {
 		return f.check.State == api.ImportCheck_STATE_MISSING && f.check.SameFingerprint != nil && !f.identity.HasHardLinks &&
@@ -42,10 +43,12 @@ func (g *groupPlan) checkOtherFileSystems(ctx context.Context, files []*plannedF
 		owners[file.check.Result.GetOffset()] = file
 	}
 	for _, file := range missing {
-		isOtherFile := func(saved *api.ImportFile, offset uint64) bool {
+		hasOtherOwner := func(offset uint64) bool {
 			owner := owners[offset]
-			return owner != nil && owner.identity.EntryFingerprint == file.identity.EntryFingerprint && sourceid.AreIDsDifferent(owner.identity.FileSystemId, file.identity.FileSystemId) ||
-				file.fileSystem.CompareWithSaved(saved.FileSystemId, string(saved.Source)) == sourceid.RelationOther
+			return owner != nil && owner.identity.EntryFingerprint == file.identity.EntryFingerprint && sourceid.AreIDsDifferent(owner.identity.FileSystemId, file.identity.FileSystemId)
+		}
+		isOtherFile := func(saved *api.ImportFile, offset uint64) bool {
+			return hasOtherOwner(offset) || file.fileSystem.CompareWithSaved(saved.FileSystemId, string(saved.Source)) == sourceid.RelationOther
 		}
 		latest, candidates := file.check.SameFingerprint, records[file.identity.EntryFingerprint]
 		if bytes.Equal(latest.Digest, file.result.Digest) && (file.hasPathOf(latest.LastLocation) ||
@@ -53,9 +56,12 @@ func (g *groupPlan) checkOtherFileSystems(ctx context.Context, files []*plannedF
 			continue // findRenamedFiles decides.
 		}
 		file.check.SameFingerprint = nil
-		if index := slices.IndexFunc(candidates, func(record *pb.KeyRecord) bool {
-			return bytes.Equal(record.Digest, file.result.Digest) && (file.ID == "" || !record.ImportFile.NameIsId) && !isOtherFile(record.ImportFile, record.Result.GetOffset())
-		}); index >= 0 {
+		candidates = slices.DeleteFunc(slices.Clone(candidates), func(record *pb.KeyRecord) bool {
+			return !bytes.Equal(record.Digest, file.result.Digest) || file.ID != "" && record.ImportFile.NameIsId || hasOtherOwner(record.Result.GetOffset())
+		})
+		if len(candidates) > 0 {
+			// A record of the file's own file system takes precedence.
+			index := max(0, slices.IndexFunc(candidates, func(record *pb.KeyRecord) bool { return !isOtherFile(record.ImportFile, record.Result.GetOffset()) }))
 			file.setAmbiguousByInode(candidates[index])
 		}
 	}

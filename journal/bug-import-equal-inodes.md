@@ -6,7 +6,7 @@
 - **Cause:** no fingerprint or version names the file system.
 - **Fix:** records and locations store `file_system_id` from cluster version 4 on: a hash of the type and `f_fsid`, or of the UUID for XFS, whose `f_fsid` is a device number.
   A fingerprint counts as a move only with the saved ID, and not if the former path shows that ID on another device. With another ID the file is new if a listed
-  file owns the record, or the former path still leads to the saved file system and both are ext4, XFS or tmpfs. Otherwise it is ambiguous.
+  file owns the record. Otherwise it is ambiguous.
   The leader indexes only the latest record of a fingerprint, so the importer scans the job's keys before it saves such a file.
 - **Rejected:** the ID as part of a fingerprint, because a reboot that changes it would save a renamed file again. The device of the former
   path alone, because it cannot tell a disk at another mount point from an unmounted one.

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,13 +21,18 @@ func TestImportOfEqualInodesOnTwoFileSystems(t *testing.T) {
 	t.Parallel()
 	sh, _ := startCluster(t, devcluster.Config{})
 	for name, test := range map[string]func(importFixture){
-		"OneList":         testImportEqualInodesInOneList,
-		"ResumedList":     testImportEqualInodesInResumedList,
-		"DeletedFile":     testImportEqualInodeOfDeletedFile,
-		"UnmountedDisk":   testImportEqualInodeOfUnmountedDisk,
-		"ClonedDisk":      testImportEqualInodeOfClonedDisk,
-		"OtherBytes":      testImportEqualInodesWithOtherBytes,
-		"OtherMountPoint": testImportAtOtherMountPoint,
+		"OneList":           testImportEqualInodesInOneList,
+		"ResumedList":       testImportEqualInodesInResumedList,
+		"DeletedFile":       testImportEqualInodeOfDeletedFile,
+		"UnmountedDisk":     testImportEqualInodeOfUnmountedDisk,
+		"ClonedDisk":        testImportEqualInodeOfClonedDisk,
+		"OtherBytes":        testImportEqualInodesWithOtherBytes,
+		"OtherMountPoint":   testImportAtOtherMountPoint,
+		"UnreadableFile":    testImportStatusOfUnreadableFile,
+		"UnreadableOnXFS":   testImportStatusInUnreadableXFSDirectory,
+		"CloneWithNewUUID":  testImportFromCloneWithNewUUID,
+		"MoveAfterIDChange": testImportMoveAfterIDChange,
+		"AddedID":           testImportAddedIDBesideEqualInode,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newImportFixture(t, sh, 10)
@@ -37,10 +43,10 @@ func TestImportOfEqualInodesOnTwoFileSystems(t *testing.T) {
 }
 
 // mountEqualDisks mounts disk1 and disk2, whose files p and q differ in no inode number or time. p is A on both, and q is B on disk1 and C on disk2.
-// The image clone equals that of disk1, UUID included.
+// The image clone equals that of disk1, UUID included. The files have mode 0.
 func (f importFixture) mountEqualDisks() {
 	f.writeFiles("template/p=A", "template/q=B")
-	f.runMountScript(`truncate -s 4M image1 && mkfs.ext4 -q -I 256 -d template image1 && cp image1 clone`)
+	f.runMountScript(`chmod 0 template/* && truncate -s 4M image1 && mkfs.ext4 -q -I 256 -d template image1 && cp image1 clone`)
 	image, err := os.ReadFile(filepath.Join(f.root, "image1"))
 	require.NoError(f.t, err)
 	writeFile(f.t, f.root, "image2", string(bytes.ReplaceAll(image, bytes.Repeat([]byte("B"), f.sizeBytes), bytes.Repeat([]byte("C"), f.sizeBytes))))
@@ -81,13 +87,18 @@ func testImportEqualInodesInResumedList(f importFixture) {
 	f.requireManifestImport("AA", "disk1/p", "disk2/p")
 }
 
+// The same evidence results from a renamed file on a clone with a new UUID.
 func testImportEqualInodeOfDeletedFile(f importFixture) {
 	f.requireManifestImport("A", "disk1/p")
 	f.remove("disk1/p")
 	f.rename("disk2/p", "disk2/other")
 	for range 2 {
-		f.requireManifestImport("AA", "disk2/other")
+		f.requireManifestRefusal(`other.*ambiguous.*offset 0`, "A", "disk2/other")
 	}
+	f.rename("disk2/q", "disk2/new")
+	f.requireManifestImport("AB", "disk1/q")
+	f.remove("disk1/q")
+	f.requireManifestImport("ABC", "disk2/new")
 }
 
 // The same evidence results from a file system whose ID has changed.
@@ -129,4 +140,68 @@ func testImportAtOtherMountPoint(f importFixture) {
 	f.rename("moved/p", "moved/renamed")
 	f.requireStates("0", "manifest.csv", "moved/renamed")
 	f.requireManifestImport("A", "moved/renamed")
+}
+
+// dropReadCapabilities returns a fixture whose commands are subject to file modes, although they run as root.
+func (f importFixture) dropReadCapabilities() importFixture {
+	const prefix = "setpriv --bounding-set=-dac_override,-dac_read_search --inh-caps=-all"
+	// A child process writes the script, because a concurrent fork would inherit the descriptor and cause ETXTBSY.
+	f.runMountScript(fmt.Sprintf(`%[1]s true && ! %[1]s cat disk2/q && printf '#!/bin/sh\nexec %[1]s "%[2]s" "$@"\n' > restricted && chmod +x restricted`, prefix, devtest.GetBinary(f.t)))
+	f.binary = filepath.Join(f.root, "restricted")
+	return f
+}
+
+// changeFileSystemID gives disk1/p another file system ID, and keeps its inode number and times.
+func (f importFixture) changeFileSystemID() {
+	f.runMountScript(`umount --lazy disk1 && mount --bind disk2 disk1`)
+}
+
+func testImportStatusOfUnreadableFile(f importFixture) {
+	restricted := f.dropReadCapabilities()
+	f.requireManifestImport("AB", "disk1/p", "disk1/q x")
+	restricted.requireStates("0 unknown", "manifest.csv", "disk1/p", "disk2/q x")
+	f.changeFileSystemID()
+	restricted.requireStates("0", "manifest.csv", "disk1/p")
+	f.writeFiles("disk1/p=D")
+	restricted.requireStates("unknown", "manifest.csv", "disk1/p")
+}
+
+func testImportStatusInUnreadableXFSDirectory(f importFixture) {
+	restricted := f.dropReadCapabilities()
+	f.runMountScript(`truncate -s 320M xfs && mkfs.xfs -q xfs && mount -o loop xfs moved`)
+	f.writeFiles("moved/a/b/p=A")
+	f.runMountScript(`chmod 0 moved/a/b/p && chmod 111 moved/a/b moved/a`)
+	f.requireManifestImport("A", "moved/a/b/p")
+	restricted.requireStates("0", "manifest.csv", "moved/a/b/p")
+	f.rename("moved/a", "moved/done")
+	restricted.requireStates("0", "manifest.csv", "moved/done/b/p")
+}
+
+func testImportFromCloneWithNewUUID(f importFixture) {
+	f.requireManifestImport("A", "disk1/p")
+	f.rename("disk1/p", "disk1/done")
+	f.requireManifestImport("A", "disk1/done")
+	f.rename("disk2/p", "disk2/done")
+	f.requireManifestRefusal(`done.*ambiguous.*offset 0`, "A", "disk2/done")
+}
+
+func testImportMoveAfterIDChange(f importFixture) {
+	f.requireManifestImport("A", "disk1/p")
+	f.changeFileSystemID()
+	f.requireManifestImport("A", "disk1/p")
+	f.rename("disk1/p", "disk1/done")
+	_, stderr, violation := f.tryRun(append([]string{"import"}, f.writeManifest("manifest.csv", "disk1/done")...)...)
+	if violation != nil {
+		require.Regexp(f.t, `done.*ambiguous.*offset 0`, stderr)
+	}
+	f.requireLog("A")
+	knownbug.ExpectFailure(f.t, "A moved file is ambiguous after its file system's ID has changed", violation)
+}
+
+func testImportAddedIDBesideEqualInode(f importFixture) {
+	f.requireManifestImport("B", "disk1/q")
+	f.requireManifestImport("BC", "disk2/q y")
+	f.rename("disk1/q", "disk1/done")
+	_, _, _ = f.tryRun(append([]string{"import"}, f.writeManifest("manifest.csv", "disk1/done x")...)...) // A refusal would be no violation.
+	f.requireKnownLog("A renamed file that gains an `id` can be saved again", "BC", "BCB")
 }

@@ -42,8 +42,13 @@ func (f *importFile) getSourceVersion() uint64 {
 	return f.objectVersion
 }
 
+// isOnOtherDisk needs both file systems to be mounted. Another ID alone is no evidence, because each new overlay mount can have one.
+func (f *importFile) isOnOtherDisk(saved *api.ImportFile) bool {
+	return sourceid.IdentifyFileSystem(f.path).CompareWithSaved(saved.FileSystemId, string(saved.Source)) == sourceid.RelationOther
+}
+
 // compareSource fails if the source of a saved file has other bytes than record. It reads only a source that this machine
-// can see, and only if its version is not the saved one or the manifest has a size or SHA-256 that record lacks.
+// can see, and only if its version or file system is not the saved one or the manifest has a size or SHA-256 that record lacks.
 func (c *importStatusCommand) compareSource(ctx context.Context, g *jobGroup, file *importFile, record *pb.KeyRecord) error {
 	saved := record.ImportFile
 	if file.sha256 != nil && saved.Sha256 != nil {
@@ -72,7 +77,7 @@ func (c *importStatusCommand) compareSource(ctx context.Context, g *jobGroup, fi
 	}
 	if g.digests[key] == nil {
 		digests, err := c.hashSource(ctx, key)
-		if os.IsPermission(err) && saved.SourceVersion == 0 && !needsSource {
+		if os.IsPermission(err) && !needsSource && (saved.SourceVersion == 0 || key.version == saved.SourceVersion && !file.isOnOtherDisk(saved)) {
 			return nil // Nothing suggests a change, and the command needs no access to the sources.
 		} else if err != nil {
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the file may have changed since the job saved it at offset %d: %v", record.Result.GetOffset(), err)

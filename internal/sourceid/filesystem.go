@@ -11,7 +11,7 @@ type FileSystem struct {
 	ID uint64
 	// device and directoryDevice are the device numbers of the file and of its directory. They can differ on overlayfs and for a mounted file.
 	device, directoryDevice uint64
-	// isIndependent is set if ID derives from a UUID, and no other file system exposes the same files as a network mount, an overlay or a snapshot does.
+	// isIndependent is set if ID derives from a UUID, and no other file system exposes the same files as a network mount, an overlay or a Btrfs snapshot does.
 	isIndependent bool
 }
 
@@ -23,7 +23,7 @@ const (
 	RelationUnknown Relation = iota
 	// RelationSame means that the fingerprint decides.
 	RelationSame
-	// RelationOther means that both file systems are mounted, so the file is not the saved one.
+	// RelationOther means that both file systems are mounted, so the file is another one or a block-level copy of the saved one.
 	RelationOther
 )
 

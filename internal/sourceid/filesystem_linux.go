@@ -31,7 +31,7 @@ func IdentifyFileSystem(path string) FileSystem {
 		// The f_fsid of XFS is the device number, which a reboot can change.
 		uuid := readXFSUUID(path)
 		if uuid == nil && entry.Dev == parent.Dev {
-			uuid = readXFSUUID(directory)
+			uuid = readXFSUUIDOfAncestor(directory, parent)
 		}
 		if uuid != nil {
 			result.ID, result.isIndependent = hashValues(kind, uuid), true
@@ -60,4 +60,18 @@ func readXFSUUID(path string) []byte {
 		return nil
 	}
 	return geometry[xfsUUIDIndex:][:xfsUUIDBytes]
+}
+
+// readXFSUUIDOfAncestor tries directory, whose status is stat, and its ancestors on that device, so that the
+// ID does not depend on which of them the user can read. It returns nil if all of them fail.
+func readXFSUUIDOfAncestor(directory string, stat unix.Stat_t) []byte {
+	if uuid := readXFSUUID(directory); uuid != nil {
+		return uuid
+	}
+	directory += "/.."
+	var parent unix.Stat_t
+	if unix.Stat(directory, &parent) != nil || parent.Dev != stat.Dev || parent.Ino == stat.Ino {
+		return nil
+	}
+	return readXFSUUIDOfAncestor(directory, parent)
 }
