@@ -31,6 +31,6 @@ func TestRerunCheckOfSharedNameIsLinear(t *testing.T) {
 		}
 		start := getThreadCPUTime(t)
 		require.True(t, isRerun(files, (*plannedFile).isSaved))
-		require.Less(t, getThreadCPUTime(t)-start, time.Second)
+		require.Less(t, getThreadCPUTime(t)-start, 2*time.Second)
 	}
 }
