@@ -95,7 +95,10 @@ func TestGroupWhoseNameWasTakenReturnsUnderAnotherName(t *testing.T) {
 	sh.withInput("renamed").run("append", displacedName)
 	require.Equal(t, "former\nrenamed\n", sh.run("read", displacedName))
 	sh.waitForVerify()
-	require.Equal(t, displacedName, getReplicaStatus(t, returning[0].Address, displacedName).GetGroup())
+	// The nodes that report after the first one count as lost until then, so their replicas may have moved.
+	require.True(t, slices.ContainsFunc(returning, func(node *devcluster.Node) bool {
+		return getReplicaStatus(t, node.Address, displacedName).GetGroup() == displacedName
+	}))
 	backupDirectory := t.TempDir()
 	sh.run("backup", backupDirectory)
 	sh.run("restore", backupDirectory, displacedName, "--as", "copy")
@@ -103,9 +106,14 @@ func TestGroupWhoseNameWasTakenReturnsUnderAnotherName(t *testing.T) {
 
 	// The nodes remember the loss of the name without the meta group.
 	devtest.KillNodes(t, cluster.Nodes...)
-	devtest.StartNodes(t, returning[0])
-	require.Equal(t, pinned.ID(), getReplicaStatus(t, returning[0].Address, displacedName).GetGroupId())
-	require.NotEqual(t, pinned.ID(), getReplicaStatus(t, returning[0].Address, "g").GetGroupId())
+	var displacedIDs []uint64
+	for _, node := range returning {
+		devtest.StartNodes(t, node)
+		displacedIDs = append(displacedIDs, getReplicaStatus(t, node.Address, displacedName).GetGroupId())
+		require.NotEqual(t, pinned.ID(), getReplicaStatus(t, node.Address, "g").GetGroupId())
+		devtest.KillNodes(t, node)
+	}
+	require.Contains(t, displacedIDs, pinned.ID())
 }
 
 func TestReturningMajorityOfReplacedGroupTakesNoWrites(t *testing.T) {
