@@ -45,13 +45,32 @@ type ImportFile struct {
 	// name and bytes of a file with Copy, ID or a shared name, that file is a further copy instead of being ambiguous.
 	// Nor is a file ambiguous because its path ends with the name of such a record.
 	OtherOffsets []OffsetRange
+	// SavedOffsets holds records of the saved files that this list omits, if it is a part of a longer one.
+	// They make no file ambiguous. The union over the files of a group counts, so one of them can carry all.
+	SavedOffsets []OffsetRange
 	// IsCorrection saves the file as a new record if its job has saved other bytes for it.
 	IsCorrection bool
+	// CorrectsOffset implies IsCorrection. If the file matches no saved one, it is the next version of the file at this offset.
+	CorrectsOffset *uint64
+	// Assumption decides the file if it is ambiguous, and takes precedence over ImportOptions.SkipAmbiguous. It is not stored.
+	Assumption Assumption
 	// Err is a failure that the caller has found. It blocks the group's later files like any other.
 	Err error
 	// Options may set the epoch, or replace the record's metadata, which is GetName by default.
 	Options []AppendOption
 }
+
+// Assumption is what the caller knows about an ambiguous file.
+type Assumption int
+
+const (
+	// AssumeNothing leaves an ambiguous file to fail.
+	AssumeNothing Assumption = iota
+	// AssumeNew saves the file.
+	AssumeNew
+	// AssumeSaved makes the file a duplicate of a record with its bytes. Each record stands for one file.
+	AssumeSaved
+)
 
 // OffsetRange holds the offsets from First through Last.
 type OffsetRange struct{ First, Last uint64 }
@@ -131,6 +150,12 @@ type ImportResult struct {
 	MovedFrom string
 	// IsAmbiguous is set if the file may or may not be the earlier record that AppendResult locates.
 	IsAmbiguous bool
+	// IsAssumed is set if Assumption or SkipAmbiguous has made the file a duplicate. A later import needs that override again.
+	IsAssumed bool
+	// Conflict is set if Err is the CODE_KEY_CONFLICT of this file itself.
+	Conflict *ImportConflict
+	// SavedTime is when a duplicate that the check has found was saved.
+	SavedTime time.Time
 	// IsBlocked is set if Err is the consequence of another file's failure.
 	IsBlocked bool
 	// HasRecord is set if the file is a duplicate, and Err only kept the group from storing its new path, inode or ID.
@@ -141,6 +166,22 @@ type ImportResult struct {
 	// Err is CODE_KEY_CONFLICT for a file that is ambiguous or differs from the saved one, and
 	// CODE_CONFLICT for a file that was skipped because an earlier file of its group failed.
 	Err error
+}
+
+// ImportConflict describes the record because of which a file is refused, and the overrides that would resolve that.
+// If none would, the list has a mistake, such as two rows for one saved file.
+type ImportConflict struct {
+	// Offset, Path and Name are those of the record. Path is empty if it has none.
+	Offset     uint64
+	Path, Name string
+	// AcceptsAssumeSaved and AcceptsSkipAmbiguous are set if that override would make the file a duplicate.
+	AcceptsAssumeSaved, AcceptsSkipAmbiguous bool
+	// AcceptsAssumeNew is set if AssumeNew would save the file.
+	AcceptsAssumeNew bool
+	// AcceptsCorrection is set if IsCorrection would save the file.
+	AcceptsCorrection bool
+	// CorrectsOffset, if set, is the ImportFile.CorrectsOffset with which the file would be saved as a correction.
+	CorrectsOffset *uint64
 }
 
 // Import appends each file as one record, exactly once: running it again within
