@@ -17,6 +17,8 @@ const (
 	MaxImportAliases = 16
 	// MaxImportQueries limits the files of one CheckImportRequest.
 	MaxImportQueries = 64
+	// MaxImportLookups limits the lookups of one CheckImportRequest.
+	MaxImportLookups = 1024
 )
 
 const importKeyFormat = "import %q %x %q"

@@ -131,7 +131,7 @@ func (x ImportCheck_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportCheck_State.Descriptor instead.
 func (ImportCheck_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{23, 0}
+	return file_api_log_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type NewRecord struct {
@@ -308,8 +308,14 @@ type AppendOptions struct {
 	// duplicate. An importer sets it if its CheckImport saw no finished restore,
 	// because only a check recognizes a renamed file. Earlier releases ignore it.
 	RefuseIfRestored bool `protobuf:"varint,14,opt,name=refuse_if_restored,json=refuseIfRestored,proto3" json:"refuse_if_restored,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With import_file: the importer has applied the whole rule to this file and to all
+	// records below this offset. It is the lowest status.next_offset of the CheckImport responses
+	// that the verdict rests on, or 0 if the file's digest was not looked up. The append is refused
+	// with CODE_KEY_CONFLICT if a later record of another run_id raises doubt; check the file again then.
+	// It needs cluster version 5, so that no earlier leader, which would ignore it, can be elected.
+	CheckedOffset *uint64 `protobuf:"varint,15,opt,name=checked_offset,json=checkedOffset,proto3,oneof" json:"checked_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendOptions) Reset() {
@@ -410,6 +416,13 @@ func (x *AppendOptions) GetRefuseIfRestored() bool {
 		return x.RefuseIfRestored
 	}
 	return false
+}
+
+func (x *AppendOptions) GetCheckedOffset() uint64 {
+	if x != nil && x.CheckedOffset != nil {
+		return *x.CheckedOffset
+	}
+	return 0
 }
 
 // ImportFile, the job ID and the record's digest identify a file of an import.
@@ -1727,7 +1740,14 @@ type CheckImportRequest struct {
 	GroupId uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	JobId   string                 `protobuf:"bytes,3,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	// At most 64.
-	Files         []*ImportQuery `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
+	Files []*ImportQuery `protobuf:"bytes,4,rep,name=files,proto3" json:"files,omitempty"`
+	// The caller applies the rule itself: each ImportCheck has only `matches`. This field and
+	// those below need cluster version 5. An earlier leader ignores them, and reports a lower cluster_version.
+	ReturnsRecords bool `protobuf:"varint,5,opt,name=returns_records,json=returnsRecords,proto3" json:"returns_records,omitempty"`
+	// At most 1024.
+	Lookups []*ImportLookup `protobuf:"bytes,6,rep,name=lookups,proto3" json:"lookups,omitempty"`
+	// Every record of the response is kept for another 30 days. It needs the write role.
+	RenewsRecords bool `protobuf:"varint,7,opt,name=renews_records,json=renewsRecords,proto3" json:"renews_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1790,6 +1810,187 @@ func (x *CheckImportRequest) GetFiles() []*ImportQuery {
 	return nil
 }
 
+func (x *CheckImportRequest) GetReturnsRecords() bool {
+	if x != nil {
+		return x.ReturnsRecords
+	}
+	return false
+}
+
+func (x *CheckImportRequest) GetLookups() []*ImportLookup {
+	if x != nil {
+		return x.Lookups
+	}
+	return nil
+}
+
+func (x *CheckImportRequest) GetRenewsRecords() bool {
+	if x != nil {
+		return x.RenewsRecords
+	}
+	return false
+}
+
+// ImportLookup selects the job's records that have one name, source or digest. Exactly one of them is set.
+type ImportLookup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A name or an ID.
+	Name   []byte `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Source []byte `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// 0, except in CheckImportResponse.remaining_lookups.
+	AfterSequence uint64 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportLookup) Reset() {
+	*x = ImportLookup{}
+	mi := &file_api_log_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportLookup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportLookup) ProtoMessage() {}
+
+func (x *ImportLookup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportLookup.ProtoReflect.Descriptor instead.
+func (*ImportLookup) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ImportLookup) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *ImportLookup) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *ImportLookup) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ImportLookup) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
+// ImportRecord describes one saved version of a file.
+type ImportRecord struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Result *AppendResponse        `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	// The stored fields. original_offset is always set. A record from cluster version 1 has only a name and copy.
+	File   *ImportFile `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	Digest []byte      `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The time of the append.
+	TimeUnixMs int64 `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	// The ID that the file got after it was saved without one, if any.
+	AddedId []byte `protobuf:"bytes,5,opt,name=added_id,json=addedId,proto3" json:"added_id,omitempty"`
+	// Only in ImportCheck.matches: the record was saved with other metadata or another snapshot mark than the query's.
+	HasOtherMetadata bool `protobuf:"varint,6,opt,name=has_other_metadata,json=hasOtherMetadata,proto3" json:"has_other_metadata,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ImportRecord) Reset() {
+	*x = ImportRecord{}
+	mi := &file_api_log_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRecord) ProtoMessage() {}
+
+func (x *ImportRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRecord.ProtoReflect.Descriptor instead.
+func (*ImportRecord) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ImportRecord) GetResult() *AppendResponse {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *ImportRecord) GetFile() *ImportFile {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *ImportRecord) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ImportRecord) GetTimeUnixMs() int64 {
+	if x != nil {
+		return x.TimeUnixMs
+	}
+	return 0
+}
+
+func (x *ImportRecord) GetAddedId() []byte {
+	if x != nil {
+		return x.AddedId
+	}
+	return nil
+}
+
+func (x *ImportRecord) GetHasOtherMetadata() bool {
+	if x != nil {
+		return x.HasOtherMetadata
+	}
+	return false
+}
+
 type ImportQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *ImportFile            `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -1806,7 +2007,7 @@ type ImportQuery struct {
 
 func (x *ImportQuery) Reset() {
 	*x = ImportQuery{}
-	mi := &file_api_log_proto_msgTypes[21]
+	mi := &file_api_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +2019,7 @@ func (x *ImportQuery) String() string {
 func (*ImportQuery) ProtoMessage() {}
 
 func (x *ImportQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[21]
+	mi := &file_api_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +2032,7 @@ func (x *ImportQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportQuery.ProtoReflect.Descriptor instead.
 func (*ImportQuery) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{21}
+	return file_api_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ImportQuery) GetFile() *ImportFile {
@@ -1878,13 +2079,18 @@ type CheckImportResponse struct {
 	Status         *GroupStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
 	// The active cluster version; 0 from a release before version 3.
 	ClusterVersion uint32 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The records that the lookups select, and the current record of each of their files. They are in
+	// no order, and may repeat. Once no lookup remains, they are complete below the first response's status.next_offset.
+	Candidates []*ImportRecord `protobuf:"bytes,5,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// The lookups that did not fit into this response. Send them as the lookups of another request.
+	RemainingLookups []*ImportLookup `protobuf:"bytes,6,rep,name=remaining_lookups,json=remainingLookups,proto3" json:"remaining_lookups,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CheckImportResponse) Reset() {
 	*x = CheckImportResponse{}
-	mi := &file_api_log_proto_msgTypes[22]
+	mi := &file_api_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2102,7 @@ func (x *CheckImportResponse) String() string {
 func (*CheckImportResponse) ProtoMessage() {}
 
 func (x *CheckImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[22]
+	mi := &file_api_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2115,7 @@ func (x *CheckImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckImportResponse.ProtoReflect.Descriptor instead.
 func (*CheckImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{22}
+	return file_api_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckImportResponse) GetFiles() []*ImportCheck {
@@ -1940,6 +2146,20 @@ func (x *CheckImportResponse) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *CheckImportResponse) GetCandidates() []*ImportRecord {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+func (x *CheckImportResponse) GetRemainingLookups() []*ImportLookup {
+	if x != nil {
+		return x.RemainingLookups
+	}
+	return nil
+}
+
 // ImportCheck is what an append of the file would find.
 type ImportCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1968,13 +2188,18 @@ type ImportCheck struct {
 	// In STATE_OTHER_SOURCE: the offset of the record's latest correction, if that has other bytes.
 	// An append with this corrects_offset saves the file again.
 	SupersededByOffset *uint64 `protobuf:"varint,12,opt,name=superseded_by_offset,json=supersededByOffset,proto3,oneof" json:"superseded_by_offset,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With returns_records: the job's latest record with the file's ID, with its source, with its name and
+	// no source (any source, if the file has none) and with its listed_path; the record at corrects_offset; and
+	// the current record of each of their files. They are complete below status.next_offset.
+	// If the query has a digest, also the records from cluster version 1 with it and with the file's name or an end of its source.
+	Matches       []*ImportRecord `protobuf:"bytes,13,rep,name=matches,proto3" json:"matches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportCheck) Reset() {
 	*x = ImportCheck{}
-	mi := &file_api_log_proto_msgTypes[23]
+	mi := &file_api_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2211,7 @@ func (x *ImportCheck) String() string {
 func (*ImportCheck) ProtoMessage() {}
 
 func (x *ImportCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[23]
+	mi := &file_api_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2224,7 @@ func (x *ImportCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCheck.ProtoReflect.Descriptor instead.
 func (*ImportCheck) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{23}
+	return file_api_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ImportCheck) GetState() ImportCheck_State {
@@ -2079,6 +2304,13 @@ func (x *ImportCheck) GetSupersededByOffset() uint64 {
 	return 0
 }
 
+func (x *ImportCheck) GetMatches() []*ImportRecord {
+	if x != nil {
+		return x.Matches
+	}
+	return nil
+}
+
 type LookupStreamRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Group          string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -2091,7 +2323,7 @@ type LookupStreamRequest struct {
 
 func (x *LookupStreamRequest) Reset() {
 	*x = LookupStreamRequest{}
-	mi := &file_api_log_proto_msgTypes[24]
+	mi := &file_api_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2335,7 @@ func (x *LookupStreamRequest) String() string {
 func (*LookupStreamRequest) ProtoMessage() {}
 
 func (x *LookupStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[24]
+	mi := &file_api_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2348,7 @@ func (x *LookupStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupStreamRequest.ProtoReflect.Descriptor instead.
 func (*LookupStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{24}
+	return file_api_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupStreamRequest) GetGroup() string {
@@ -2161,7 +2393,7 @@ type LookupStreamResponse struct {
 
 func (x *LookupStreamResponse) Reset() {
 	*x = LookupStreamResponse{}
-	mi := &file_api_log_proto_msgTypes[25]
+	mi := &file_api_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2405,7 @@ func (x *LookupStreamResponse) String() string {
 func (*LookupStreamResponse) ProtoMessage() {}
 
 func (x *LookupStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[25]
+	mi := &file_api_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2418,7 @@ func (x *LookupStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupStreamResponse.ProtoReflect.Descriptor instead.
 func (*LookupStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{25}
+	return file_api_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LookupStreamResponse) GetLastRun() *StreamRun {
@@ -2222,7 +2454,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_api_log_proto_msgTypes[26]
+	mi := &file_api_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2466,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[26]
+	mi := &file_api_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2479,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{26}
+	return file_api_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListKeysRequest) GetGroup() string {
@@ -2300,7 +2532,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2544,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2557,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{27}
+	return file_api_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListKeysResponse) GetKeys() []*SavedKey {
@@ -2411,7 +2643,7 @@ type LeaderHistory struct {
 
 func (x *LeaderHistory) Reset() {
 	*x = LeaderHistory{}
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2655,7 @@ func (x *LeaderHistory) String() string {
 func (*LeaderHistory) ProtoMessage() {}
 
 func (x *LeaderHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2668,7 @@ func (x *LeaderHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHistory.ProtoReflect.Descriptor instead.
 func (*LeaderHistory) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{28}
+	return file_api_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LeaderHistory) GetFirstOffsets() []uint64 {
@@ -2473,7 +2705,7 @@ type KeptLog struct {
 
 func (x *KeptLog) Reset() {
 	*x = KeptLog{}
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2485,7 +2717,7 @@ func (x *KeptLog) String() string {
 func (*KeptLog) ProtoMessage() {}
 
 func (x *KeptLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2498,7 +2730,7 @@ func (x *KeptLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptLog.ProtoReflect.Descriptor instead.
 func (*KeptLog) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{29}
+	return file_api_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *KeptLog) GetGroupId() uint64 {
@@ -2562,7 +2794,7 @@ type SavedKey struct {
 
 func (x *SavedKey) Reset() {
 	*x = SavedKey{}
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2806,7 @@ func (x *SavedKey) String() string {
 func (*SavedKey) ProtoMessage() {}
 
 func (x *SavedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2819,7 @@ func (x *SavedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedKey.ProtoReflect.Descriptor instead.
 func (*SavedKey) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{30}
+	return file_api_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SavedKey) GetSequence() uint64 {
@@ -2628,7 +2860,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2872,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2885,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{31}
+	return file_api_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Record) GetOffset() uint64 {
@@ -2746,7 +2978,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2990,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +3003,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{32}
+	return file_api_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadRequest) GetGroup() string {
@@ -2837,7 +3069,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +3081,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +3094,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{33}
+	return file_api_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadResponse) GetGroupId() uint64 {
@@ -2913,7 +3145,7 @@ type FindOffsetRequest struct {
 
 func (x *FindOffsetRequest) Reset() {
 	*x = FindOffsetRequest{}
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3157,7 @@ func (x *FindOffsetRequest) String() string {
 func (*FindOffsetRequest) ProtoMessage() {}
 
 func (x *FindOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3170,7 @@ func (x *FindOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{34}
+	return file_api_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindOffsetRequest) GetGroup() string {
@@ -2990,7 +3222,7 @@ type FindOffsetResponse struct {
 
 func (x *FindOffsetResponse) Reset() {
 	*x = FindOffsetResponse{}
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3234,7 @@ func (x *FindOffsetResponse) String() string {
 func (*FindOffsetResponse) ProtoMessage() {}
 
 func (x *FindOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3247,7 @@ func (x *FindOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{35}
+	return file_api_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FindOffsetResponse) GetGroupId() uint64 {
@@ -3061,7 +3293,7 @@ type ReadRecordRequest struct {
 
 func (x *ReadRecordRequest) Reset() {
 	*x = ReadRecordRequest{}
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3305,7 @@ func (x *ReadRecordRequest) String() string {
 func (*ReadRecordRequest) ProtoMessage() {}
 
 func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3318,7 @@ func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{36}
+	return file_api_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadRecordRequest) GetGroup() string {
@@ -3144,7 +3376,7 @@ type ReadRecordResponse struct {
 
 func (x *ReadRecordResponse) Reset() {
 	*x = ReadRecordResponse{}
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3156,7 +3388,7 @@ func (x *ReadRecordResponse) String() string {
 func (*ReadRecordResponse) ProtoMessage() {}
 
 func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3401,7 @@ func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{37}
+	return file_api_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReadRecordResponse) GetRecord() *Record {
@@ -3204,7 +3436,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3448,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3461,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{38}
+	return file_api_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SubscribeRequest) GetAdd() []*ReadRequest {
@@ -3256,7 +3488,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3500,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3513,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{39}
+	return file_api_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SubscribeEvent {
@@ -3305,7 +3537,7 @@ type SubscribeEvent struct {
 
 func (x *SubscribeEvent) Reset() {
 	*x = SubscribeEvent{}
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3549,7 @@ func (x *SubscribeEvent) String() string {
 func (*SubscribeEvent) ProtoMessage() {}
 
 func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3562,7 @@ func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEvent.ProtoReflect.Descriptor instead.
 func (*SubscribeEvent) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{40}
+	return file_api_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SubscribeEvent) GetGroup() string {
@@ -3388,7 +3620,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3632,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3645,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{41}
+	return file_api_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CommandRequest) GetGroup() string {
@@ -3594,7 +3826,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3838,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3851,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{42}
+	return file_api_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Restore) GetId() []byte {
@@ -3662,7 +3894,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3906,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3919,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{43}
+	return file_api_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RestoreStatus) GetId() []byte {
@@ -3722,7 +3954,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3734,7 +3966,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3747,7 +3979,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{44}
+	return file_api_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Skip) GetToOffset() uint64 {
@@ -3768,7 +4000,7 @@ type Truncate struct {
 
 func (x *Truncate) Reset() {
 	*x = Truncate{}
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3780,7 +4012,7 @@ func (x *Truncate) String() string {
 func (*Truncate) ProtoMessage() {}
 
 func (x *Truncate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3793,7 +4025,7 @@ func (x *Truncate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Truncate.ProtoReflect.Descriptor instead.
 func (*Truncate) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{45}
+	return file_api_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Truncate) GetBeforeOffset() uint64 {
@@ -3827,7 +4059,7 @@ type SetCursor struct {
 
 func (x *SetCursor) Reset() {
 	*x = SetCursor{}
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +4071,7 @@ func (x *SetCursor) String() string {
 func (*SetCursor) ProtoMessage() {}
 
 func (x *SetCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +4084,7 @@ func (x *SetCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursor.ProtoReflect.Descriptor instead.
 func (*SetCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{46}
+	return file_api_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetCursor) GetName() string {
@@ -3892,7 +4124,7 @@ type DeleteCursor struct {
 
 func (x *DeleteCursor) Reset() {
 	*x = DeleteCursor{}
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3904,7 +4136,7 @@ func (x *DeleteCursor) String() string {
 func (*DeleteCursor) ProtoMessage() {}
 
 func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3917,7 +4149,7 @@ func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursor.ProtoReflect.Descriptor instead.
 func (*DeleteCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{47}
+	return file_api_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *DeleteCursor) GetName() string {
@@ -3941,7 +4173,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4185,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4198,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{48}
+	return file_api_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -3994,7 +4226,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_api_log_proto_msgTypes[49]
+	mi := &file_api_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4238,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[49]
+	mi := &file_api_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4251,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{49}
+	return file_api_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -4052,7 +4284,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_log_proto_msgTypes[50]
+	mi := &file_api_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4296,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[50]
+	mi := &file_api_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4309,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{50}
+	return file_api_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Retention) GetUseClusterDefault() bool {
@@ -4126,7 +4358,7 @@ type GetGroupRequest struct {
 
 func (x *GetGroupRequest) Reset() {
 	*x = GetGroupRequest{}
-	mi := &file_api_log_proto_msgTypes[51]
+	mi := &file_api_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4370,7 @@ func (x *GetGroupRequest) String() string {
 func (*GetGroupRequest) ProtoMessage() {}
 
 func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[51]
+	mi := &file_api_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4383,7 @@ func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{51}
+	return file_api_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetGroupRequest) GetGroup() string {
@@ -4185,7 +4417,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_api_log_proto_msgTypes[52]
+	mi := &file_api_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4197,7 +4429,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[52]
+	mi := &file_api_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4210,7 +4442,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{52}
+	return file_api_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Cursor) GetName() string {
@@ -4267,7 +4499,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_log_proto_msgTypes[53]
+	mi := &file_api_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4511,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[53]
+	mi := &file_api_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4524,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{53}
+	return file_api_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -4479,7 +4711,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\x12+\n" +
 	"\x11previous_sequence\x18\x04 \x01(\x04R\x10previousSequence\x12\x1d\n" +
 	"\n" +
-	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\x9c\x04\n" +
+	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\xdb\x04\n" +
 	"\rAppendOptions\x120\n" +
 	"\bproducer\x18\x01 \x01(\v2\x14.sidelog.v1.ProducerR\bproducer\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12,\n" +
@@ -4492,10 +4724,12 @@ const file_api_log_proto_rawDesc = "" +
 	"importFile\x122\n" +
 	"\x06stream\x18\f \x01(\v2\x1a.sidelog.v1.StreamPositionR\x06stream\x126\n" +
 	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01\x12,\n" +
-	"\x12refuse_if_restored\x18\x0e \x01(\bR\x10refuseIfRestoredB\x12\n" +
+	"\x12refuse_if_restored\x18\x0e \x01(\bR\x10refuseIfRestored\x12*\n" +
+	"\x0echecked_offset\x18\x0f \x01(\x04H\x03R\rcheckedOffset\x88\x01\x01B\x12\n" +
 	"\x10_expected_offsetB\x19\n" +
 	"\x17_snapshot_covers_beforeB\x18\n" +
-	"\x16_restored_time_unix_ms\"\xb2\x05\n" +
+	"\x16_restored_time_unix_msB\x11\n" +
+	"\x0f_checked_offset\"\xb2\x05\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
@@ -4599,12 +4833,28 @@ const file_api_log_proto_rawDesc = "" +
 	"\x11LookupKeyResponse\x122\n" +
 	"\x06result\x18\x01 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12'\n" +
-	"\x0fcovers_metadata\x18\x03 \x01(\bR\x0ecoversMetadata\"\x8b\x01\n" +
+	"\x0fcovers_metadata\x18\x03 \x01(\bR\x0ecoversMetadata\"\x8f\x02\n" +
 	"\x12CheckImportRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x15\n" +
 	"\x06job_id\x18\x03 \x01(\tR\x05jobId\x12-\n" +
-	"\x05files\x18\x04 \x03(\v2\x17.sidelog.v1.ImportQueryR\x05files\"\x86\x02\n" +
+	"\x05files\x18\x04 \x03(\v2\x17.sidelog.v1.ImportQueryR\x05files\x12'\n" +
+	"\x0freturns_records\x18\x05 \x01(\bR\x0ereturnsRecords\x122\n" +
+	"\alookups\x18\x06 \x03(\v2\x18.sidelog.v1.ImportLookupR\alookups\x12%\n" +
+	"\x0erenews_records\x18\a \x01(\bR\rrenewsRecords\"y\n" +
+	"\fImportLookup\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\fR\x06source\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12%\n" +
+	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\"\xf1\x01\n" +
+	"\fImportRecord\x122\n" +
+	"\x06result\x18\x01 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x12*\n" +
+	"\x04file\x18\x02 \x01(\v2\x16.sidelog.v1.ImportFileR\x04file\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12 \n" +
+	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
+	"timeUnixMs\x12\x19\n" +
+	"\badded_id\x18\x05 \x01(\fR\aaddedId\x12,\n" +
+	"\x12has_other_metadata\x18\x06 \x01(\bR\x10hasOtherMetadata\"\x86\x02\n" +
 	"\vImportQuery\x12*\n" +
 	"\x04file\x18\x01 \x01(\v2\x16.sidelog.v1.ImportFileR\x04file\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1a\n" +
@@ -4612,12 +4862,16 @@ const file_api_log_proto_rawDesc = "" +
 	"\x16snapshot_covers_before\x18\x04 \x01(\x04H\x00R\x14snapshotCoversBefore\x88\x01\x01\x12,\n" +
 	"\x10add_id_at_offset\x18\x05 \x01(\x04H\x01R\raddIdAtOffset\x88\x01\x01B\x19\n" +
 	"\x17_snapshot_covers_beforeB\x13\n" +
-	"\x11_add_id_at_offset\"\xc8\x01\n" +
+	"\x11_add_id_at_offset\"\xc9\x02\n" +
 	"\x13CheckImportResponse\x12-\n" +
 	"\x05files\x18\x01 \x03(\v2\x17.sidelog.v1.ImportCheckR\x05files\x12(\n" +
 	"\x10max_record_bytes\x18\x02 \x01(\x04R\x0emaxRecordBytes\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\"\xb6\x05\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersion\x128\n" +
+	"\n" +
+	"candidates\x18\x05 \x03(\v2\x18.sidelog.v1.ImportRecordR\n" +
+	"candidates\x12E\n" +
+	"\x11remaining_lookups\x18\x06 \x03(\v2\x18.sidelog.v1.ImportLookupR\x10remainingLookups\"\xea\x05\n" +
 	"\vImportCheck\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.sidelog.v1.ImportCheck.StateR\x05state\x122\n" +
 	"\x06result\x18\x02 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x121\n" +
@@ -4630,7 +4884,8 @@ const file_api_log_proto_rawDesc = "" +
 	"\rlast_location\x18\n" +
 	" \x01(\v2\x1a.sidelog.v1.ImportLocationR\flastLocation\x12%\n" +
 	"\x0elacks_location\x18\v \x01(\bR\rlacksLocation\x125\n" +
-	"\x14superseded_by_offset\x18\f \x01(\x04H\x01R\x12supersededByOffset\x88\x01\x01\"\x87\x01\n" +
+	"\x14superseded_by_offset\x18\f \x01(\x04H\x01R\x12supersededByOffset\x88\x01\x01\x122\n" +
+	"\amatches\x18\r \x03(\v2\x18.sidelog.v1.ImportRecordR\amatches\"\x87\x01\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_MISSING\x10\x00\x12\x0f\n" +
 	"\vSTATE_SAVED\x10\x01\x12\x19\n" +
@@ -4878,7 +5133,7 @@ func file_api_log_proto_rawDescGZIP() []byte {
 }
 
 var file_api_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_api_log_proto_goTypes = []any{
 	(Consistency)(0),             // 0: sidelog.v1.Consistency
 	(ImportCheck_State)(0),       // 1: sidelog.v1.ImportCheck.State
@@ -4903,42 +5158,44 @@ var file_api_log_proto_goTypes = []any{
 	(*LookupKeyRequest)(nil),     // 20: sidelog.v1.LookupKeyRequest
 	(*LookupKeyResponse)(nil),    // 21: sidelog.v1.LookupKeyResponse
 	(*CheckImportRequest)(nil),   // 22: sidelog.v1.CheckImportRequest
-	(*ImportQuery)(nil),          // 23: sidelog.v1.ImportQuery
-	(*CheckImportResponse)(nil),  // 24: sidelog.v1.CheckImportResponse
-	(*ImportCheck)(nil),          // 25: sidelog.v1.ImportCheck
-	(*LookupStreamRequest)(nil),  // 26: sidelog.v1.LookupStreamRequest
-	(*LookupStreamResponse)(nil), // 27: sidelog.v1.LookupStreamResponse
-	(*ListKeysRequest)(nil),      // 28: sidelog.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),     // 29: sidelog.v1.ListKeysResponse
-	(*LeaderHistory)(nil),        // 30: sidelog.v1.LeaderHistory
-	(*KeptLog)(nil),              // 31: sidelog.v1.KeptLog
-	(*SavedKey)(nil),             // 32: sidelog.v1.SavedKey
-	(*Record)(nil),               // 33: sidelog.v1.Record
-	(*ReadRequest)(nil),          // 34: sidelog.v1.ReadRequest
-	(*ReadResponse)(nil),         // 35: sidelog.v1.ReadResponse
-	(*FindOffsetRequest)(nil),    // 36: sidelog.v1.FindOffsetRequest
-	(*FindOffsetResponse)(nil),   // 37: sidelog.v1.FindOffsetResponse
-	(*ReadRecordRequest)(nil),    // 38: sidelog.v1.ReadRecordRequest
-	(*ReadRecordResponse)(nil),   // 39: sidelog.v1.ReadRecordResponse
-	(*SubscribeRequest)(nil),     // 40: sidelog.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),    // 41: sidelog.v1.SubscribeResponse
-	(*SubscribeEvent)(nil),       // 42: sidelog.v1.SubscribeEvent
-	(*CommandRequest)(nil),       // 43: sidelog.v1.CommandRequest
-	(*Restore)(nil),              // 44: sidelog.v1.Restore
-	(*RestoreStatus)(nil),        // 45: sidelog.v1.RestoreStatus
-	(*Skip)(nil),                 // 46: sidelog.v1.Skip
-	(*Truncate)(nil),             // 47: sidelog.v1.Truncate
-	(*SetCursor)(nil),            // 48: sidelog.v1.SetCursor
-	(*DeleteCursor)(nil),         // 49: sidelog.v1.DeleteCursor
-	(*Fence)(nil),                // 50: sidelog.v1.Fence
-	(*Seal)(nil),                 // 51: sidelog.v1.Seal
-	(*Retention)(nil),            // 52: sidelog.v1.Retention
-	(*GetGroupRequest)(nil),      // 53: sidelog.v1.GetGroupRequest
-	(*Cursor)(nil),               // 54: sidelog.v1.Cursor
-	(*GroupStatus)(nil),          // 55: sidelog.v1.GroupStatus
-	nil,                          // 56: sidelog.v1.KeptLog.EndOffsetsByTermEntry
-	(*Error)(nil),                // 57: sidelog.v1.Error
-	(*Snapshot)(nil),             // 58: sidelog.v1.Snapshot
+	(*ImportLookup)(nil),         // 23: sidelog.v1.ImportLookup
+	(*ImportRecord)(nil),         // 24: sidelog.v1.ImportRecord
+	(*ImportQuery)(nil),          // 25: sidelog.v1.ImportQuery
+	(*CheckImportResponse)(nil),  // 26: sidelog.v1.CheckImportResponse
+	(*ImportCheck)(nil),          // 27: sidelog.v1.ImportCheck
+	(*LookupStreamRequest)(nil),  // 28: sidelog.v1.LookupStreamRequest
+	(*LookupStreamResponse)(nil), // 29: sidelog.v1.LookupStreamResponse
+	(*ListKeysRequest)(nil),      // 30: sidelog.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),     // 31: sidelog.v1.ListKeysResponse
+	(*LeaderHistory)(nil),        // 32: sidelog.v1.LeaderHistory
+	(*KeptLog)(nil),              // 33: sidelog.v1.KeptLog
+	(*SavedKey)(nil),             // 34: sidelog.v1.SavedKey
+	(*Record)(nil),               // 35: sidelog.v1.Record
+	(*ReadRequest)(nil),          // 36: sidelog.v1.ReadRequest
+	(*ReadResponse)(nil),         // 37: sidelog.v1.ReadResponse
+	(*FindOffsetRequest)(nil),    // 38: sidelog.v1.FindOffsetRequest
+	(*FindOffsetResponse)(nil),   // 39: sidelog.v1.FindOffsetResponse
+	(*ReadRecordRequest)(nil),    // 40: sidelog.v1.ReadRecordRequest
+	(*ReadRecordResponse)(nil),   // 41: sidelog.v1.ReadRecordResponse
+	(*SubscribeRequest)(nil),     // 42: sidelog.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 43: sidelog.v1.SubscribeResponse
+	(*SubscribeEvent)(nil),       // 44: sidelog.v1.SubscribeEvent
+	(*CommandRequest)(nil),       // 45: sidelog.v1.CommandRequest
+	(*Restore)(nil),              // 46: sidelog.v1.Restore
+	(*RestoreStatus)(nil),        // 47: sidelog.v1.RestoreStatus
+	(*Skip)(nil),                 // 48: sidelog.v1.Skip
+	(*Truncate)(nil),             // 49: sidelog.v1.Truncate
+	(*SetCursor)(nil),            // 50: sidelog.v1.SetCursor
+	(*DeleteCursor)(nil),         // 51: sidelog.v1.DeleteCursor
+	(*Fence)(nil),                // 52: sidelog.v1.Fence
+	(*Seal)(nil),                 // 53: sidelog.v1.Seal
+	(*Retention)(nil),            // 54: sidelog.v1.Retention
+	(*GetGroupRequest)(nil),      // 55: sidelog.v1.GetGroupRequest
+	(*Cursor)(nil),               // 56: sidelog.v1.Cursor
+	(*GroupStatus)(nil),          // 57: sidelog.v1.GroupStatus
+	nil,                          // 58: sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	(*Error)(nil),                // 59: sidelog.v1.Error
+	(*Snapshot)(nil),             // 60: sidelog.v1.Snapshot
 }
 var file_api_log_proto_depIdxs = []int32{
 	3,  // 0: sidelog.v1.AppendOptions.producer:type_name -> sidelog.v1.Producer
@@ -4946,7 +5203,7 @@ var file_api_log_proto_depIdxs = []int32{
 	7,  // 2: sidelog.v1.AppendOptions.stream:type_name -> sidelog.v1.StreamPosition
 	2,  // 3: sidelog.v1.AppendRequest.records:type_name -> sidelog.v1.NewRecord
 	4,  // 4: sidelog.v1.AppendRequest.options:type_name -> sidelog.v1.AppendOptions
-	57, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
+	59, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
 	9,  // 6: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
 	10, // 7: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
 	14, // 8: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
@@ -4957,76 +5214,82 @@ var file_api_log_proto_depIdxs = []int32{
 	19, // 13: sidelog.v1.UploadResponse.staged:type_name -> sidelog.v1.UploadStaged
 	10, // 14: sidelog.v1.UploadResponse.result:type_name -> sidelog.v1.AppendResponse
 	10, // 15: sidelog.v1.LookupKeyResponse.result:type_name -> sidelog.v1.AppendResponse
-	23, // 16: sidelog.v1.CheckImportRequest.files:type_name -> sidelog.v1.ImportQuery
-	5,  // 17: sidelog.v1.ImportQuery.file:type_name -> sidelog.v1.ImportFile
-	25, // 18: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
-	55, // 19: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
-	1,  // 20: sidelog.v1.ImportCheck.state:type_name -> sidelog.v1.ImportCheck.State
-	10, // 21: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
-	5,  // 22: sidelog.v1.ImportCheck.saved_as:type_name -> sidelog.v1.ImportFile
-	25, // 23: sidelog.v1.ImportCheck.same_fingerprint:type_name -> sidelog.v1.ImportCheck
-	6,  // 24: sidelog.v1.ImportCheck.last_location:type_name -> sidelog.v1.ImportLocation
-	8,  // 25: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
-	8,  // 26: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
-	32, // 27: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
-	55, // 28: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
-	31, // 29: sidelog.v1.ListKeysResponse.kept_logs:type_name -> sidelog.v1.KeptLog
-	30, // 30: sidelog.v1.ListKeysResponse.leader_history:type_name -> sidelog.v1.LeaderHistory
-	52, // 31: sidelog.v1.ListKeysResponse.suspended_retention:type_name -> sidelog.v1.Retention
-	56, // 32: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
-	0,  // 33: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
-	33, // 34: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
-	0,  // 35: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
-	0,  // 36: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
-	33, // 37: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
-	34, // 38: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
-	42, // 39: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
-	35, // 40: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
-	57, // 41: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
-	47, // 42: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
-	48, // 43: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
-	49, // 44: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
-	50, // 45: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
-	51, // 46: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
-	52, // 47: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
-	46, // 48: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
-	44, // 49: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
-	0,  // 50: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
-	54, // 51: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
-	58, // 52: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
-	52, // 53: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
-	45, // 54: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
-	9,  // 55: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
-	11, // 56: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
-	13, // 57: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
-	20, // 58: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
-	22, // 59: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
-	26, // 60: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
-	28, // 61: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
-	34, // 62: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
-	36, // 63: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
-	38, // 64: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
-	40, // 65: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
-	43, // 66: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
-	53, // 67: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
-	10, // 68: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
-	12, // 69: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
-	17, // 70: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
-	21, // 71: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
-	24, // 72: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
-	27, // 73: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
-	29, // 74: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
-	35, // 75: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
-	37, // 76: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
-	39, // 77: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
-	41, // 78: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
-	55, // 79: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
-	55, // 80: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
-	68, // [68:81] is the sub-list for method output_type
-	55, // [55:68] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	25, // 16: sidelog.v1.CheckImportRequest.files:type_name -> sidelog.v1.ImportQuery
+	23, // 17: sidelog.v1.CheckImportRequest.lookups:type_name -> sidelog.v1.ImportLookup
+	10, // 18: sidelog.v1.ImportRecord.result:type_name -> sidelog.v1.AppendResponse
+	5,  // 19: sidelog.v1.ImportRecord.file:type_name -> sidelog.v1.ImportFile
+	5,  // 20: sidelog.v1.ImportQuery.file:type_name -> sidelog.v1.ImportFile
+	27, // 21: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
+	57, // 22: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
+	24, // 23: sidelog.v1.CheckImportResponse.candidates:type_name -> sidelog.v1.ImportRecord
+	23, // 24: sidelog.v1.CheckImportResponse.remaining_lookups:type_name -> sidelog.v1.ImportLookup
+	1,  // 25: sidelog.v1.ImportCheck.state:type_name -> sidelog.v1.ImportCheck.State
+	10, // 26: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
+	5,  // 27: sidelog.v1.ImportCheck.saved_as:type_name -> sidelog.v1.ImportFile
+	27, // 28: sidelog.v1.ImportCheck.same_fingerprint:type_name -> sidelog.v1.ImportCheck
+	6,  // 29: sidelog.v1.ImportCheck.last_location:type_name -> sidelog.v1.ImportLocation
+	24, // 30: sidelog.v1.ImportCheck.matches:type_name -> sidelog.v1.ImportRecord
+	8,  // 31: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
+	8,  // 32: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
+	34, // 33: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
+	57, // 34: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
+	33, // 35: sidelog.v1.ListKeysResponse.kept_logs:type_name -> sidelog.v1.KeptLog
+	32, // 36: sidelog.v1.ListKeysResponse.leader_history:type_name -> sidelog.v1.LeaderHistory
+	54, // 37: sidelog.v1.ListKeysResponse.suspended_retention:type_name -> sidelog.v1.Retention
+	58, // 38: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	0,  // 39: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
+	35, // 40: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
+	0,  // 41: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
+	0,  // 42: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
+	35, // 43: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
+	36, // 44: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
+	44, // 45: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
+	37, // 46: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
+	59, // 47: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
+	49, // 48: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
+	50, // 49: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
+	51, // 50: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
+	52, // 51: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
+	53, // 52: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
+	54, // 53: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
+	48, // 54: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
+	46, // 55: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
+	0,  // 56: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
+	56, // 57: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
+	60, // 58: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
+	54, // 59: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
+	47, // 60: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
+	9,  // 61: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
+	11, // 62: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
+	13, // 63: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
+	20, // 64: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
+	22, // 65: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
+	28, // 66: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
+	30, // 67: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
+	36, // 68: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
+	38, // 69: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
+	40, // 70: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
+	42, // 71: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
+	45, // 72: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
+	55, // 73: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
+	10, // 74: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
+	12, // 75: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
+	17, // 76: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
+	21, // 77: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
+	26, // 78: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
+	29, // 79: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
+	31, // 80: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
+	37, // 81: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
+	39, // 82: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
+	41, // 83: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
+	43, // 84: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
+	57, // 85: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
+	57, // 86: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
+	74, // [74:87] is the sub-list for method output_type
+	61, // [61:74] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_api_log_proto_init() }
@@ -5049,11 +5312,11 @@ func file_api_log_proto_init() {
 		(*UploadResponse_Staged)(nil),
 		(*UploadResponse_Result)(nil),
 	}
-	file_api_log_proto_msgTypes[21].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[27].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[41].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[43].OneofWrappers = []any{
 		(*CommandRequest_Truncate)(nil),
 		(*CommandRequest_SetCursor)(nil),
 		(*CommandRequest_DeleteCursor)(nil),
@@ -5063,14 +5326,14 @@ func file_api_log_proto_init() {
 		(*CommandRequest_Skip)(nil),
 		(*CommandRequest_Restore)(nil),
 	}
-	file_api_log_proto_msgTypes[53].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_log_proto_rawDesc), len(file_api_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   55,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
