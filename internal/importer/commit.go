@@ -1,0 +1,151 @@
+package importer
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// Request is the append of one file, as the leader receives it.
+type Request struct {
+	JobID string
+	File  *api.ImportFile
+	// Digest is empty before the bytes have arrived, and in a check of an unread file.
+	Digest       []byte
+	MetadataHash uint64
+	// CheckedOffset is the offset below which Decide has ruled out every record for this file.
+	// It is nil if the client cannot explain records, as an earlier importer or a plain HTTP client.
+	CheckedOffset *uint64
+}
+
+// MakeRow returns the row that the request stands for.
+func (r *Request) MakeRow() Row {
+	sent := ReadRecord(0, r.Digest, r.File)
+	return Row{
+		Name: sent.Name, ID: sent.ID, Path: sent.Path, ListedPath: sent.ListedPath, Digest: r.Digest, SHA256: sent.SHA256,
+		SizeBytes: sent.SizeBytes, MetadataHash: r.MetadataHash, CorrectsOffset: r.File.CorrectsOffset,
+	}
+}
+
+// DecideCommit returns the leader's verdict. For StateSave with a Record, the leader stores Verdict.OriginalOffset; otherwise it stores none.
+//
+// records must include what Decide needs for steps 1 to 3, and the record at CorrectsOffset. With CheckedOffset, step 4 needs those
+// with the file's digest, name or path that are at or after it and have another run ID. Without, it needs those with the digest
+// and the name or an alias, and the latest one of the name.
+func DecideCommit(request Request, records []Record) Verdict {
+	h, row := newHistory(records), request.MakeRow()
+	row.Digest = h.findDigest(&row)
+	if request.CheckedOffset == nil {
+		return h.decideUnchecked(&request, &row)
+	}
+	return h.decideChecked(&request, &row)
+}
+
+func (h *history) decideChecked(request *Request, row *Row) Verdict {
+	r := &decidedRow{Row: *row, match: h.matchRow(row, true)}
+	if r.match == nil && row.CorrectsOffset != nil {
+		if r.match = h.matchOffset(row); r.match == nil {
+			return Verdict{State: StateConflict, Cause: CauseInvalidOffset}
+		}
+	}
+	if r.match != nil && len(row.Digest) == 0 {
+		return Verdict{State: StateNeedsDigest}
+	}
+	if r.match != nil && !isSuperseding(row, r.match) {
+		// The importer saw another current version, or none.
+		row.CorrectsOffset = nil
+		verdict := h.compareRow(row, r.match, request.JobID != "")
+		if verdict.State == StateSave {
+			return makeVerdict(StateAmbiguous, CauseUncheckedRecord, r.match)
+		}
+		return verdict
+	}
+	for _, v := range h.versions {
+		v.isExplained = v.Offset < *request.CheckedOffset || v.RunID != 0 && v.RunID == request.File.RunId
+		v.file.isExplained = v.isExplained && (v == v.file.versions[0] || v.file.isExplained)
+	}
+	d := &decision{history: h, candidates: newCandidates(h, false), hasJob: request.JobID != ""}
+	verdict := d.checkDoubt(r)
+	if verdict.State == StateAmbiguous {
+		verdict.Cause = CauseUncheckedRecord
+	}
+	return verdict
+}
+
+// isSuperseding reports whether the CorrectsOffset of row is that of the current version of the file of match.
+func isSuperseding(row *Row, match *version) bool {
+	return row.CorrectsOffset != nil && *row.CorrectsOffset == match.file.getCurrent().Offset
+}
+
+// decideUnchecked has a narrow step 4, in which Aliases, Copy and SharesName stand for the list.
+// Such a client may skip an ambiguous file, so other bytes under a job's name are a conflict.
+func (h *history) decideUnchecked(request *Request, row *Row) Verdict {
+	sent, hasJob := request.File, request.JobID != ""
+	isShared := !sent.NameIsId && (sent.SharesName || sent.Copy > 0 || len(sent.Name) == 0)
+	match := h.matchRow(row, !isShared)
+	isCandidate := func(v *version) bool {
+		hasName := v.Name == row.Name || slices.ContainsFunc(sent.Aliases, func(alias []byte) bool { return string(alias) == v.Name })
+		return hasName && (row.ID == "" || v.file.withID == nil || v.file.getID() == row.ID)
+	}
+	if len(row.Digest) == 0 {
+		if match != nil || slices.ContainsFunc(h.versions, isCandidate) {
+			return Verdict{State: StateNeedsDigest}
+		}
+		return Verdict{State: StateSave}
+	}
+	var equal []*version
+	for _, v := range h.versions {
+		if isCandidate(v) && bytes.Equal(v.Digest, row.Digest) {
+			equal = append(equal, v)
+		}
+	}
+	hasKey := func(v *version) bool { return v.Name == row.Name && v.Copy == sent.Copy }
+	if index := slices.IndexFunc(equal, func(v *version) bool {
+		return hasKey(v) && (v.IsKeyOnly || isShared && (v.Path == "" || row.Path == ""))
+	}); match == nil && index >= 0 {
+		match = equal[index]
+	}
+	// Under a shared name, CorrectsOffset is the latest record of that name, which may be another file's.
+	if match == nil && row.CorrectsOffset != nil && !isShared {
+		match = h.matchOffset(row)
+	}
+	if match != nil {
+		if !isSuperseding(row, match) {
+			row.CorrectsOffset = nil
+		}
+		if verdict := h.compareRow(row, match, hasJob); verdict.State != StateSave || row.isCorrection() || hasJob {
+			return verdict
+		}
+	}
+	// Copy explains that many records of the name. A record with a higher index belongs to a later file of the list.
+	explainedCount := sent.Copy
+	for _, v := range equal {
+		switch isNamed := v.Name == row.Name; {
+		case isNamed && v.Copy > sent.Copy:
+		case isNamed && !hasKey(v) && explainedCount > 0:
+			explainedCount--
+		case hasJob && !bytes.Equal(v.file.getCurrent().Digest, row.Digest):
+			if !isSuperseding(row, v) {
+				return makeVerdict(StateConflict, CauseChanged, v)
+			}
+			match = v
+		default:
+			verdict := makeVerdict(StateAmbiguous, CauseEqualBytes, v)
+			verdict.Record = &v.Record
+			return verdict
+		}
+	}
+	if match == nil && hasJob {
+		named := h.findLatest(fieldPath, row.Path)
+		if named == nil && !isShared {
+			named = h.findLatest(fieldName, row.Name)
+		}
+		if named != nil && (row.ID == "" || named.file.withID == nil) {
+			if match = named; !isSuperseding(row, named) {
+				return makeVerdict(StateConflict, CauseChanged, named)
+			}
+		}
+	}
+	return makeVerdict(StateSave, 0, match)
+}

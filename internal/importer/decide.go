@@ -1,0 +1,288 @@
+package importer
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Decide returns a verdict for each row of list, in about linear time.
+//
+// records holds records of list.JobID, in any order and with any repetitions. It must include, for each row, the records
+// that step 1 finds and the latest one with its listed path; for each row that is no duplicate, those with its
+// digest, name or path; and for each of these, the current version of its file and the versions that link the two.
+func Decide(list List, records []Record) []Verdict { return decideList(list, records, false) }
+
+// DecideStatus is Decide for a caller that may be unable to see the sources. A row with IsAbsent and without a digest is
+// presumed unchanged: it is a duplicate if it matches, and ambiguous if an unexplained file has its name. It
+// needs a digest only if the record lacks the SHA256 or SizeBytes of the row.
+func DecideStatus(list List, records []Record) []Verdict { return decideList(list, records, true) }
+
+// decision is the state of one call of decideList.
+type decision struct {
+	*history
+	candidates       candidates
+	hasJob, isStatus bool
+	rows             []decidedRow
+}
+
+type decidedRow struct {
+	Row
+	// match is the result of step 1, or nil.
+	match *version
+	// verdict has no State until a step has decided.
+	verdict *Verdict
+}
+
+func (r *decidedRow) getFile() *file {
+	if r.match == nil {
+		return nil
+	}
+	return r.match.file
+}
+
+func decideList(list List, records []Record, isStatus bool) []Verdict {
+	d := &decision{history: newHistory(records), hasJob: list.JobID != "", isStatus: isStatus, rows: make([]decidedRow, len(list.Rows))}
+	verdicts := make([]Verdict, len(list.Rows))
+	for index, row := range list.Rows {
+		row.Digest = d.findDigest(&row)
+		d.rows[index] = decidedRow{Row: row, verdict: &verdicts[index]}
+	}
+	d.explainOffsets(list.SavedOffsets)
+	d.refuseRepeatedNames()
+	d.visitUndecided(d.match)
+	d.matchKeyOnlyRecords()
+	d.visitUndecided(d.compare)
+	d.candidates = newCandidates(d.history, isStatus)
+	d.visitUndecided(func(r *decidedRow) { *r.verdict = d.checkDoubt(r) })
+	d.applyAssumptions()
+	return verdicts
+}
+
+func (d *decision) visitUndecided(visit func(*decidedRow)) {
+	for index := range d.rows {
+		if r := &d.rows[index]; r.verdict.State == 0 {
+			visit(r)
+		}
+	}
+}
+
+// explainOffsets treats each record in ranges as the duplicate of an omitted row.
+func (d *decision) explainOffsets(ranges []OffsetRange) {
+	index := 0
+	for _, r := range slices.SortedFunc(slices.Values(ranges), func(a, b OffsetRange) int { return cmp.Compare(a.First, b.First) }) {
+		first, _ := d.searchOffset(r.First)
+		for index = max(index, first); index < len(d.versions) && d.versions[index].Offset <= r.Last; index++ {
+			v := d.versions[index]
+			if v.isExplained, v.file.isExplained = true, true; v == v.file.getCurrent() {
+				v.file.rowCount++
+			}
+		}
+	}
+}
+
+// refuseRepeatedNames refuses the rows that would match each other's records.
+func (d *decision) refuseRepeatedNames() {
+	type counts struct{ all, withID, withoutPath int }
+	byName := make(map[string]counts, len(d.rows))
+	d.visitUndecided(func(r *decidedRow) {
+		count := byName[r.Name]
+		if count.all++; r.ID != "" {
+			count.withID++
+		}
+		if r.Path == "" {
+			count.withoutPath++
+		}
+		byName[r.Name] = count
+	})
+	d.visitUndecided(func(r *decidedRow) {
+		if count := byName[r.Name]; r.ID != "" && count.withID > 1 || count.withoutPath > 0 && count.all > 1 {
+			*r.verdict = Verdict{State: StateConflict, Cause: CauseRepeatedName}
+		}
+	})
+}
+
+func (d *decision) isPresumedUnchanged(r *decidedRow) bool {
+	return d.isStatus && r.IsAbsent && len(r.Digest) == 0
+}
+
+// match is step 1.
+func (d *decision) match(r *decidedRow) {
+	if r.match = d.matchRow(&r.Row, true); r.match == nil && r.CorrectsOffset != nil {
+		if r.match = d.matchOffset(&r.Row); r.match == nil {
+			*r.verdict = Verdict{State: StateConflict, Cause: CauseInvalidOffset}
+		}
+	}
+	if r.match != nil && len(r.Digest) == 0 && !d.isPresumedUnchanged(r) {
+		r.verdict.State = StateNeedsDigest
+	} else if r.match != nil {
+		r.match.file.rowCount++
+	}
+}
+
+// matchKeyOnlyRecords gives each key-only record to one unmatched row with its name and bytes, in the order of both.
+// A row with an ID also takes the record of an end of its path, which may be its name from before it had the ID.
+func (d *decision) matchKeyOnlyRecords() {
+	type key struct{ name, digest string }
+	queues := make(map[key][]*version)
+	for _, v := range d.versions {
+		if v.IsKeyOnly && v.file.rowCount == 0 && v.file.withID == nil && len(v.file.versions) == 1 {
+			queues[key{v.Name, string(v.Digest)}] = append(queues[key{v.Name, string(v.Digest)}], v)
+		}
+	}
+	if len(queues) == 0 {
+		return
+	}
+	for _, allowsEnds := range []bool{false, true} {
+		d.visitUndecided(func(r *decidedRow) {
+			for name := range r.ListNames() {
+				if r.match != nil || name != r.Name && (!allowsEnds || r.ID == "") {
+					break
+				}
+				if key := (key{name, string(r.Digest)}); len(queues[key]) > 0 {
+					r.match, queues[key] = queues[key][0], queues[key][1:]
+					r.match.file.rowCount++
+				}
+			}
+		})
+	}
+}
+
+// compare is steps 2 and 3. It leaves a row undecided if step 4 applies.
+func (d *decision) compare(r *decidedRow) {
+	if r.match == nil {
+		return
+	}
+	file, current := r.match.file, r.match.file.getCurrent()
+	if file.rowCount > 1 {
+		*r.verdict = makeVerdict(StateConflict, CauseRepeatedFile, r.match)
+		return
+	}
+	if d.isPresumedUnchanged(r) && !r.contradicts(&current.Record) {
+		if len(r.SHA256) > 0 || r.SizeBytes != nil && current.SizeBytes == nil {
+			r.verdict.State, file.isExplained = StateNeedsDigest, true
+			return
+		}
+		r.Digest = current.Digest
+	}
+	verdict := d.compareRow(&r.Row, r.match, d.hasJob)
+	switch {
+	case verdict.State == StateSave:
+		file.isExplained = true
+		return
+	case verdict.State == StateDuplicate:
+		verdict.CanBeOmitted = d.isStatus || !r.IsAbsent
+		file.isExplained, current.isExplained = true, verdict.CanBeOmitted
+	case verdict.Cause == CauseSwitchedLink && r.Assumption == AssumeNew:
+		verdict = makeVerdict(StateSave, 0, r.match)
+		verdict.IsAssumed, file.isExplained, current.isExplained = true, true, true
+	case verdict.Cause == CauseSwitchedLink && r.Assumption != AssumeNothing:
+		verdict = assumeDuplicate(r, current)
+	}
+	*r.verdict = verdict
+}
+
+// checkDoubt is steps 4 and 5.
+func (d *decision) checkDoubt(r *decidedRow) Verdict {
+	var verdict Verdict
+	if equal := d.findEqualBytesOf(r); equal != nil && !r.isEmpty() {
+		verdict = makeVerdict(StateAmbiguous, CauseEqualBytes, equal)
+		verdict.Record = &equal.Record
+	} else if named := d.findEqualNameOf(r); named == nil {
+		verdict = makeVerdict(StateSave, 0, r.match)
+	} else if equal != nil && equal.file == named.file {
+		verdict = makeVerdict(StateAmbiguous, CauseEqualBytes, equal)
+		verdict.Record = &equal.Record
+	} else {
+		verdict = makeVerdict(StateAmbiguous, CauseEqualName, named)
+	}
+	switch isAmbiguous := verdict.State == StateAmbiguous; {
+	case r.Assumption == AssumeNew:
+		verdict = makeVerdict(StateSave, 0, r.match)
+		verdict.IsAssumed = isAmbiguous
+	case len(r.Digest) == 0 && !d.isPresumedUnchanged(r) && (isAmbiguous || r.Assumption != AssumeNothing):
+		verdict = Verdict{State: StateNeedsDigest}
+	case isAmbiguous:
+		if same := d.findSameNameOf(r, d.hasJob); same != nil {
+			verdict = makeVerdict(StateAmbiguous, CauseEqualBytes, same)
+			verdict.Record, verdict.HasSameName = &same.Record, true
+		}
+	}
+	return verdict
+}
+
+func (d *decision) findEqualBytesOf(r *decidedRow) *version {
+	if len(r.Digest) == 0 {
+		return nil
+	}
+	return cmp.Or(findEarlierBytes(&r.Row, r.getFile()), d.candidates.findEqualBytes(&r.Row, r.getFile()))
+}
+
+// findEqualNameOf also applies without a job ID while the bytes of r are unknown, because they may be those of the result.
+func (d *decision) findEqualNameOf(r *decidedRow) *version {
+	if r.match != nil || !d.hasJob && len(r.Digest) > 0 {
+		return nil
+	}
+	return d.candidates.findEqualName(&r.Row)
+}
+
+// findSameNameOf returns an unexplained version with the bytes of r, and with its name or an end of its path, or nil.
+func (d *decision) findSameNameOf(r *decidedRow, needsCurrent bool) *version {
+	if len(r.Digest) == 0 {
+		if !d.isPresumedUnchanged(r) || r.match != nil || len(r.SHA256) > 0 {
+			return nil
+		}
+		return d.candidates.findSameName(describeSize(r.SizeBytes), &r.Row, nil, true)
+	}
+	if earlier := findEarlierBytes(&r.Row, r.getFile()); earlier != nil && !needsCurrent && slices.Contains(slices.Collect(r.ListNames()), earlier.Name) {
+		return earlier
+	}
+	return d.candidates.findSameName(string(r.Digest), &r.Row, r.getFile(), needsCurrent)
+}
+
+// applyAssumptions pairs the rows that are assumed to be saved with unexplained records, equal names first.
+func (d *decision) applyAssumptions() {
+	var assumed []*decidedRow
+	needsRecord := make(map[*decidedRow]bool)
+	for index := range d.rows {
+		r := &d.rows[index]
+		// An empty file is not ambiguous by its bytes, but must not be saved again with the rest of its moved directory.
+		isMovable := r.verdict.State == StateAmbiguous || r.verdict.State == StateSave && r.match == nil && r.isEmpty()
+		if isMovable && (r.Assumption == AssumeSaved || r.Assumption == AssumeSavedIfSameName) {
+			assumed = append(assumed, r)
+			needsRecord[r] = r.Assumption == AssumeSaved && r.verdict.Cause == CauseEqualBytes
+		}
+	}
+	pairRows := func(find func(*decidedRow) *version) {
+		assumed = slices.DeleteFunc(assumed, func(r *decidedRow) bool {
+			saved := find(r)
+			if saved != nil {
+				*r.verdict = assumeDuplicate(r, saved)
+			}
+			return saved != nil
+		})
+	}
+	pairRows(func(r *decidedRow) *version {
+		return d.findSameNameOf(r, d.hasJob && r.Assumption == AssumeSavedIfSameName)
+	})
+	pairRows(func(r *decidedRow) *version {
+		if r.Assumption != AssumeSaved || r.verdict.State != StateAmbiguous {
+			return nil
+		}
+		return d.findEqualBytesOf(r)
+	})
+	for _, r := range assumed {
+		if needsRecord[r] {
+			r.verdict.HasSameName = false
+		} else {
+			*r.verdict = d.checkDoubt(r)
+		}
+	}
+}
+
+// assumeDuplicate explains saved by r. Nothing of an assumption is stored.
+func assumeDuplicate(r *decidedRow, saved *version) Verdict {
+	verdict := makeDuplicate(&r.Row, saved, saved)
+	verdict.IsAssumed, verdict.AddsID = true, false
+	saved.isExplained, saved.file.isExplained = true, true
+	return verdict
+}
