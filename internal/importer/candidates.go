@@ -34,7 +34,7 @@ func newCandidates(h *history, indexesSizes bool) candidates {
 			keys = append(keys, candidateKey{content: describeSize(v.SizeBytes), name: v.Name, usesName: true})
 		}
 		for _, key := range keys {
-			key.hasID, key.isSuperseded = v.file.withID != nil, v != v.file.getCurrent()
+			key.hasID, key.isSuperseded = v.file.id != "", v != v.file.getCurrent()
 			c[key] = append(c[key], v)
 		}
 	}

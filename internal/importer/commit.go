@@ -34,7 +34,7 @@ func (r *Request) MakeRow() Row {
 // with the file's digest, name or path that are at or after it and have another run ID. Without, it needs those with the digest
 // and the name or an alias, and the latest one of the name.
 func DecideCommit(request Request, records []Record) Verdict {
-	h, row := newHistory(records), request.MakeRow()
+	h, row := newHistory(request.JobID, records), request.MakeRow()
 	row.Digest = h.findDigest(&row)
 	if request.CheckedOffset == nil {
 		return h.decideUnchecked(&request, &row)
@@ -54,10 +54,9 @@ func (h *history) decideChecked(request *Request, row *Row) Verdict {
 	}
 	if r.match != nil && !isSuperseding(row, r.match) {
 		// The importer saw another current version, or none.
-		row.CorrectsOffset = nil
-		verdict := h.compareRow(row, r.match, request.JobID != "")
+		verdict := h.compareRow(row, r.match, false)
 		if verdict.State == StateSave {
-			return makeVerdict(StateAmbiguous, CauseUncheckedRecord, r.match)
+			return makeVerdict(StateAmbiguous, CauseUncheckedRecord, r.match.getCurrent())
 		}
 		return verdict
 	}
@@ -65,7 +64,7 @@ func (h *history) decideChecked(request *Request, row *Row) Verdict {
 		v.isExplained = v.Offset < *request.CheckedOffset || v.RunID != 0 && v.RunID == request.File.RunId
 		v.file.isExplained = v.isExplained && (v == v.file.versions[0] || v.file.isExplained)
 	}
-	d := &decision{history: h, candidates: newCandidates(h, false), hasJob: request.JobID != ""}
+	d := &decision{history: h, candidates: newCandidates(h, false)}
 	verdict := d.checkDoubt(r)
 	if verdict.State == StateAmbiguous {
 		verdict.Cause = CauseUncheckedRecord
@@ -73,20 +72,20 @@ func (h *history) decideChecked(request *Request, row *Row) Verdict {
 	return verdict
 }
 
-// isSuperseding reports whether the CorrectsOffset of row is that of the current version of the file of match.
-func isSuperseding(row *Row, match *version) bool {
-	return row.CorrectsOffset != nil && *row.CorrectsOffset == match.file.getCurrent().Offset
+// isSuperseding reports whether the CorrectsOffset of row is that of the current version of f.
+func isSuperseding(row *Row, f *file) bool {
+	return row.CorrectsOffset != nil && *row.CorrectsOffset == f.getCurrent().Offset
 }
 
 // decideUnchecked has a narrow step 4, in which Aliases, Copy and SharesName stand for the list.
 // Such a client may skip an ambiguous file, so other bytes under a job's name are a conflict.
 func (h *history) decideUnchecked(request *Request, row *Row) Verdict {
-	sent, hasJob := request.File, request.JobID != ""
+	sent := request.File
 	isShared := !sent.NameIsId && (sent.SharesName || sent.Copy > 0 || len(sent.Name) == 0)
 	match := h.matchRow(row, !isShared)
 	isCandidate := func(v *version) bool {
 		hasName := v.Name == row.Name || slices.ContainsFunc(sent.Aliases, func(alias []byte) bool { return string(alias) == v.Name })
-		return hasName && (row.ID == "" || v.file.withID == nil || v.file.getID() == row.ID)
+		return hasName && (row.ID == "" || v.file.id == "" || v.file.id == row.ID)
 	}
 	if len(row.Digest) == 0 {
 		if match != nil || slices.ContainsFunc(h.versions, isCandidate) {
@@ -104,17 +103,15 @@ func (h *history) decideUnchecked(request *Request, row *Row) Verdict {
 	if index := slices.IndexFunc(equal, func(v *version) bool {
 		return hasKey(v) && (v.IsKeyOnly || isShared && (v.Path == "" || row.Path == ""))
 	}); match == nil && index >= 0 {
-		match = equal[index]
+		match = equal[index].file
 	}
 	// Under a shared name, CorrectsOffset is the latest record of that name, which may be another file's.
 	if match == nil && row.CorrectsOffset != nil && !isShared {
 		match = h.matchOffset(row)
 	}
 	if match != nil {
-		if !isSuperseding(row, match) {
-			row.CorrectsOffset = nil
-		}
-		if verdict := h.compareRow(row, match, hasJob); verdict.State != StateSave || row.isCorrection() || hasJob {
+		isCorrection := isSuperseding(row, match)
+		if verdict := h.compareRow(row, match, isCorrection); verdict.State != StateSave || isCorrection {
 			return verdict
 		}
 	}
@@ -125,27 +122,25 @@ func (h *history) decideUnchecked(request *Request, row *Row) Verdict {
 		case isNamed && v.Copy > sent.Copy:
 		case isNamed && !hasKey(v) && explainedCount > 0:
 			explainedCount--
-		case hasJob && !bytes.Equal(v.file.getCurrent().Digest, row.Digest):
-			if !isSuperseding(row, v) {
-				return makeVerdict(StateConflict, CauseChanged, v)
+		case h.hasJob && !bytes.Equal(v.file.getCurrent().Digest, row.Digest):
+			if !isSuperseding(row, v.file) {
+				return makeVerdict(StateConflict, CauseChanged, v.file.getCurrent())
 			}
-			match = v
+			match = v.file
 		default:
-			verdict := makeVerdict(StateAmbiguous, CauseEqualBytes, v)
-			verdict.Record = &v.Record
-			return verdict
+			return makeVerdict(StateAmbiguous, CauseEqualBytes, v)
 		}
 	}
-	if match == nil && hasJob {
+	if match == nil && h.hasJob {
 		named := h.findLatest(fieldPath, row.Path)
 		if named == nil && !isShared {
 			named = h.findLatest(fieldName, row.Name)
 		}
-		if named != nil && (row.ID == "" || named.file.withID == nil) {
-			if match = named; !isSuperseding(row, named) {
-				return makeVerdict(StateConflict, CauseChanged, named)
+		if named != nil && (row.ID == "" || named.file.id == "") {
+			if match = named.file; !isSuperseding(row, match) {
+				return makeVerdict(StateConflict, CauseChanged, match.getCurrent())
 			}
 		}
 	}
-	return makeVerdict(StateSave, 0, match)
+	return makeVerdict(StateSave, 0, match.getCurrent())
 }

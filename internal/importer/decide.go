@@ -20,28 +20,21 @@ func DecideStatus(list List, records []Record) []Verdict { return decideList(lis
 // decision is the state of one call of decideList.
 type decision struct {
 	*history
-	candidates       candidates
-	hasJob, isStatus bool
-	rows             []decidedRow
+	candidates candidates
+	isStatus   bool
+	rows       []decidedRow
 }
 
 type decidedRow struct {
 	Row
 	// match is the result of step 1, or nil.
-	match *version
+	match *file
 	// verdict has no State until a step has decided.
 	verdict *Verdict
 }
 
-func (r *decidedRow) getFile() *file {
-	if r.match == nil {
-		return nil
-	}
-	return r.match.file
-}
-
 func decideList(list List, records []Record, isStatus bool) []Verdict {
-	d := &decision{history: newHistory(records), hasJob: list.JobID != "", isStatus: isStatus, rows: make([]decidedRow, len(list.Rows))}
+	d := &decision{history: newHistory(list.JobID, records), isStatus: isStatus, rows: make([]decidedRow, len(list.Rows))}
 	verdicts := make([]Verdict, len(list.Rows))
 	for index, row := range list.Rows {
 		row.Digest = d.findDigest(&row)
@@ -115,7 +108,7 @@ func (d *decision) match(r *decidedRow) {
 	if r.match != nil && len(r.Digest) == 0 && !d.isPresumedUnchanged(r) {
 		r.verdict.State = StateNeedsDigest
 	} else if r.match != nil {
-		r.match.file.rowCount++
+		r.match.rowCount++
 	}
 }
 
@@ -125,7 +118,7 @@ func (d *decision) matchKeyOnlyRecords() {
 	type key struct{ name, digest string }
 	queues := make(map[key][]*version)
 	for _, v := range d.versions {
-		if v.IsKeyOnly && v.file.rowCount == 0 && v.file.withID == nil && len(v.file.versions) == 1 {
+		if v.IsKeyOnly && v.file.rowCount == 0 && v.file.id == "" && len(v.file.versions) == 1 {
 			queues[key{v.Name, string(v.Digest)}] = append(queues[key{v.Name, string(v.Digest)}], v)
 		}
 	}
@@ -139,8 +132,8 @@ func (d *decision) matchKeyOnlyRecords() {
 					break
 				}
 				if key := (key{name, string(r.Digest)}); len(queues[key]) > 0 {
-					r.match, queues[key] = queues[key][0], queues[key][1:]
-					r.match.file.rowCount++
+					r.match, queues[key] = queues[key][0].file, queues[key][1:]
+					r.match.rowCount++
 				}
 			}
 		})
@@ -152,9 +145,9 @@ func (d *decision) compare(r *decidedRow) {
 	if r.match == nil {
 		return
 	}
-	file, current := r.match.file, r.match.file.getCurrent()
+	file, current := r.match, r.match.getCurrent()
 	if file.rowCount > 1 {
-		*r.verdict = makeVerdict(StateConflict, CauseRepeatedFile, r.match)
+		*r.verdict = makeVerdict(StateConflict, CauseRepeatedFile, current)
 		return
 	}
 	if d.isPresumedUnchanged(r) && !r.contradicts(&current.Record) {
@@ -164,7 +157,7 @@ func (d *decision) compare(r *decidedRow) {
 		}
 		r.Digest = current.Digest
 	}
-	verdict := d.compareRow(&r.Row, r.match, d.hasJob)
+	verdict := d.compareRow(&r.Row, file, r.isCorrection())
 	switch {
 	case verdict.State == StateSave:
 		file.isExplained = true
@@ -173,7 +166,7 @@ func (d *decision) compare(r *decidedRow) {
 		verdict.CanBeOmitted = d.isStatus || !r.IsAbsent
 		file.isExplained, current.isExplained = true, verdict.CanBeOmitted
 	case verdict.Cause == CauseSwitchedLink && r.Assumption == AssumeNew:
-		verdict = makeVerdict(StateSave, 0, r.match)
+		verdict = makeVerdict(StateSave, 0, r.match.getCurrent())
 		verdict.IsAssumed, file.isExplained, current.isExplained = true, true, true
 	case verdict.Cause == CauseSwitchedLink && r.Assumption != AssumeNothing:
 		verdict = assumeDuplicate(r, current)
@@ -186,25 +179,23 @@ func (d *decision) checkDoubt(r *decidedRow) Verdict {
 	var verdict Verdict
 	if equal := d.findEqualBytesOf(r); equal != nil && !r.isEmpty() {
 		verdict = makeVerdict(StateAmbiguous, CauseEqualBytes, equal)
-		verdict.Record = &equal.Record
 	} else if named := d.findEqualNameOf(r); named == nil {
-		verdict = makeVerdict(StateSave, 0, r.match)
+		verdict = makeVerdict(StateSave, 0, r.match.getCurrent())
 	} else if equal != nil && equal.file == named.file {
 		verdict = makeVerdict(StateAmbiguous, CauseEqualBytes, equal)
-		verdict.Record = &equal.Record
 	} else {
-		verdict = makeVerdict(StateAmbiguous, CauseEqualName, named)
+		verdict = makeVerdict(StateAmbiguous, CauseEqualName, named.file.getCurrent())
 	}
 	switch isAmbiguous := verdict.State == StateAmbiguous; {
 	case r.Assumption == AssumeNew:
-		verdict = makeVerdict(StateSave, 0, r.match)
+		verdict = makeVerdict(StateSave, 0, r.match.getCurrent())
 		verdict.IsAssumed = isAmbiguous
 	case len(r.Digest) == 0 && !d.isPresumedUnchanged(r) && (isAmbiguous || r.Assumption != AssumeNothing):
 		verdict = Verdict{State: StateNeedsDigest}
 	case isAmbiguous:
 		if same := d.findSameNameOf(r, d.hasJob); same != nil {
 			verdict = makeVerdict(StateAmbiguous, CauseEqualBytes, same)
-			verdict.Record, verdict.HasSameName = &same.Record, true
+			verdict.HasSameName = true
 		}
 	}
 	return verdict
@@ -214,7 +205,7 @@ func (d *decision) findEqualBytesOf(r *decidedRow) *version {
 	if len(r.Digest) == 0 {
 		return nil
 	}
-	return cmp.Or(findEarlierBytes(&r.Row, r.getFile()), d.candidates.findEqualBytes(&r.Row, r.getFile()))
+	return cmp.Or(findEarlierBytes(&r.Row, r.match), d.candidates.findEqualBytes(&r.Row, r.match))
 }
 
 // findEqualNameOf also applies without a job ID while the bytes of r are unknown, because they may be those of the result.
@@ -233,10 +224,10 @@ func (d *decision) findSameNameOf(r *decidedRow, needsCurrent bool) *version {
 		}
 		return d.candidates.findSameName(describeSize(r.SizeBytes), &r.Row, nil, true)
 	}
-	if earlier := findEarlierBytes(&r.Row, r.getFile()); earlier != nil && !needsCurrent && slices.Contains(slices.Collect(r.ListNames()), earlier.Name) {
+	if earlier := findEarlierBytes(&r.Row, r.match); earlier != nil && !needsCurrent && slices.Contains(slices.Collect(r.ListNames()), earlier.Name) {
 		return earlier
 	}
-	return d.candidates.findSameName(string(r.Digest), &r.Row, r.getFile(), needsCurrent)
+	return d.candidates.findSameName(string(r.Digest), &r.Row, r.match, needsCurrent)
 }
 
 // applyAssumptions pairs the rows that are assumed to be saved with unexplained records, equal names first.
@@ -281,7 +272,7 @@ func (d *decision) applyAssumptions() {
 
 // assumeDuplicate explains saved by r. Nothing of an assumption is stored.
 func assumeDuplicate(r *decidedRow, saved *version) Verdict {
-	verdict := makeDuplicate(&r.Row, saved, saved)
+	verdict := makeDuplicate(&r.Row, saved)
 	verdict.IsAssumed, verdict.AddsID = true, false
 	saved.isExplained, saved.file.isExplained = true, true
 	return verdict

@@ -10,8 +10,6 @@ import (
 type version struct {
 	Record
 	file *file
-	// earlier is the version at EarlierOffset, or nil if the history lacks it.
-	earlier *version
 	// isExplained is set once a row is a duplicate of this version.
 	isExplained bool
 }
@@ -20,25 +18,33 @@ type version struct {
 type file struct {
 	originalOffset uint64
 	versions       []*version
-	// withID is the last version that has an ID, or nil.
-	withID *version
+	// id is the last ID of any version.
+	id string
 	// rowCount counts the rows that match the file.
 	rowCount int
 	// isExplained is set once a row is a duplicate or the next version of the file.
 	isExplained bool
 }
 
-func (f *file) getCurrent() *version { return f.versions[len(f.versions)-1] }
-
-func (f *file) getID() string {
-	if f.withID == nil {
-		return ""
+// getCurrent returns nil if f is nil.
+func (f *file) getCurrent() *version {
+	if f == nil {
+		return nil
 	}
-	return f.withID.ID
+	return f.versions[len(f.versions)-1]
+}
+
+// getFile returns nil if v is nil.
+func (v *version) getFile() *file {
+	if v == nil {
+		return nil
+	}
+	return v.file
 }
 
 // history indexes the records of one job for steps 1 to 3.
 type history struct {
+	hasJob bool
 	// versions is in ascending order of offsets.
 	versions []*version
 	latest   map[latestKey]*version
@@ -61,14 +67,14 @@ const (
 	fieldSHA256
 )
 
-func newHistory(records []Record) *history {
+func newHistory(jobID string, records []Record) *history {
 	versions := make([]*version, len(records))
 	for index := range records {
 		versions[index] = &version{Record: records[index]}
 	}
 	// A record precedes that of its added ID, so the merged version keeps its own name.
 	slices.SortFunc(versions, func(a, b *version) int { return cmp.Or(cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.ID, b.ID)) })
-	h := &history{latest: make(map[latestKey]*version, len(records))}
+	h := &history{hasJob: jobID != "", latest: make(map[latestKey]*version, len(records))}
 	for _, v := range versions {
 		if count := len(h.versions); count > 0 && h.versions[count-1].Offset == v.Offset {
 			h.versions[count-1].ID = v.ID
@@ -81,8 +87,8 @@ func newHistory(records []Record) *history {
 		originalOffset := v.Offset
 		if v.EarlierOffset != nil {
 			originalOffset = *v.EarlierOffset
-			if v.earlier = h.findOffset(originalOffset); v.earlier != nil {
-				originalOffset = v.earlier.file.originalOffset
+			if earlier := h.findOffset(originalOffset).getFile(); earlier != nil {
+				originalOffset = earlier.originalOffset
 			}
 		}
 		if files[originalOffset] == nil {
@@ -95,9 +101,7 @@ func newHistory(records []Record) *history {
 }
 
 func (h *history) addVersion(v *version) {
-	if v.file.versions = append(v.file.versions, v); v.ID != "" {
-		v.file.withID = v
-	}
+	v.file.versions, v.file.id = append(v.file.versions, v), cmp.Or(v.ID, v.file.id)
 	keys := []latestKey{{fieldID, v.ID}, {fieldPath, v.Path}, {fieldListedPath, v.ListedPath}, {fieldSHA256, string(v.SHA256)}}
 	if !v.IsKeyOnly {
 		keys = append(keys, latestKey{fieldName, v.Name})
@@ -132,21 +136,21 @@ func (h *history) findDigest(row *Row) []byte {
 	if len(row.Digest) > 0 {
 		return row.Digest
 	}
-	if v := h.findLatest(fieldSHA256, string(row.SHA256)); v != nil && !row.contradicts(&v.Record) {
-		return v.Digest
-	}
 	// An ETag does not show that the object has a SHA-256 that the record lacks.
-	if v := h.findLatest(fieldPath, row.Path); v != nil && row.SourceVersion != 0 && row.SourceVersion == v.SourceVersion && len(row.SHA256) == 0 && !row.contradicts(&v.Record) {
-		return v.Digest
+	v := h.findLatest(fieldSHA256, string(row.SHA256))
+	if atPath := h.findLatest(fieldPath, row.Path); len(row.SHA256) == 0 && row.SourceVersion != 0 && atPath != nil && atPath.SourceVersion == row.SourceVersion {
+		v = atPath
 	}
-	return nil
+	if v == nil || row.contradicts(&v.Record) {
+		return nil
+	}
+	return v.Digest
 }
 
-// matchRow is step 1. It returns the version through which row matches its file, or nil.
-// A row without a digest matches as if it had the current bytes.
-func (h *history) matchRow(row *Row, matchesName bool) *version {
+// matchRow is step 1. It returns the file of row, or nil. A row without a digest matches as if it had the current bytes.
+func (h *history) matchRow(row *Row, matchesName bool) *file {
 	if found := h.findLatest(fieldID, row.ID); found != nil {
-		return found
+		return found.file
 	}
 	found := h.findLatest(fieldPath, row.Path)
 	byName := h.findLatest(fieldNameWithoutPath, row.Name)
@@ -156,69 +160,52 @@ func (h *history) matchRow(row *Row, matchesName bool) *version {
 	if matchesName && byName != nil && (found == nil || byName.Offset > found.Offset) {
 		found = byName
 	}
-	if found != nil && found.file.withID != nil && (row.ID != "" || len(row.Digest) > 0 && !bytes.Equal(row.Digest, found.file.getCurrent().Digest)) {
+	if found != nil && found.file.id != "" && (row.ID != "" || len(row.Digest) > 0 && !bytes.Equal(row.Digest, found.file.getCurrent().Digest)) {
+		return nil
+	}
+	return found.getFile()
+}
+
+// matchOffset returns the file at the CorrectsOffset of an unmatched row, or nil if there is none or it has another ID.
+func (h *history) matchOffset(row *Row) *file {
+	found := h.findOffset(*row.CorrectsOffset).getFile()
+	if found != nil && row.ID != "" && found.id != "" {
 		return nil
 	}
 	return found
 }
 
-// matchOffset returns the version at the CorrectsOffset of row, or nil if there is none or its file has another ID.
-func (h *history) matchOffset(row *Row) *version {
-	found := h.findOffset(*row.CorrectsOffset)
-	if found != nil && row.ID != "" && found.file.withID != nil {
-		return nil
-	}
-	return found
-}
-
-// compareRow is steps 2 and 3, for a row with a digest. StateSave means that step 4 follows.
-func (h *history) compareRow(row *Row, match *version, hasJob bool) Verdict {
-	current := match.file.getCurrent()
-	listed := h.findLatest(fieldListedPath, row.ListedPath)
-	hasOwnID := row.ID != "" && row.ID == match.file.getID()
+// compareRow is steps 2 and 3, for a row that matches f. StateSave means that step 4 follows.
+func (h *history) compareRow(row *Row, f *file, isCorrection bool) Verdict {
+	current, listed := f.getCurrent(), h.findLatest(fieldListedPath, row.ListedPath)
+	hasOwnID := row.ID != "" && row.ID == f.id
 	switch isEqual := bytes.Equal(row.Digest, current.Digest); {
-	case !isEqual && hasJob && !row.isCorrection():
-		return makeVerdict(StateConflict, CauseChanged, match)
+	case !isEqual && h.hasJob && !isCorrection:
+		return makeVerdict(StateConflict, CauseChanged, current)
 	case !isEqual:
-		return makeVerdict(StateSave, 0, match)
+		return makeVerdict(StateSave, 0, current)
 	case !hasOwnID && listed != nil && listed.Offset > current.Offset && listed.Path != row.Path:
-		verdict := makeVerdict(StateAmbiguous, CauseSwitchedLink, match)
+		verdict := makeVerdict(StateAmbiguous, CauseSwitchedLink, current)
 		verdict.HasSameName = true
 		return verdict
 	}
-	return makeDuplicate(row, match, current)
+	return makeDuplicate(row, current)
 }
 
-// makeDuplicate returns the verdict of a row that has the bytes of saved. match is a version of the same file.
-func makeDuplicate(row *Row, match, saved *version) Verdict {
-	verdict := makeVerdict(StateDuplicate, 0, match)
-	verdict.Record = &saved.Record
+// makeDuplicate returns the verdict of a row that has the bytes of saved.
+func makeDuplicate(row *Row, saved *version) Verdict {
 	if row.MetadataHash != 0 && saved.MetadataHash != 0 && row.MetadataHash != saved.MetadataHash {
-		verdict.State, verdict.Cause = StateConflict, CauseOtherMetadata
-	} else {
-		verdict.AddsID = row.ID != "" && saved.file.withID == nil
+		return makeVerdict(StateConflict, CauseOtherMetadata, saved)
 	}
+	verdict := makeVerdict(StateDuplicate, 0, saved)
+	verdict.AddsID = row.ID != "" && saved.file.id == ""
 	return verdict
 }
 
-// makeVerdict returns a verdict whose Record is the current version of the file of match, which may be nil.
-func makeVerdict(state State, cause Cause, match *version) Verdict {
-	verdict := Verdict{State: state, Cause: cause}
-	if match == nil {
-		return verdict
+// makeVerdict returns a verdict that refers to v, which may be nil.
+func makeVerdict(state State, cause Cause, v *version) Verdict {
+	if v == nil {
+		return Verdict{State: state, Cause: cause}
 	}
-	current := match.file.getCurrent()
-	verdict.Record, verdict.OriginalOffset = &current.Record, match.file.originalOffset
-	if state == StateSave {
-		return verdict
-	}
-	// A correction of cluster version 3 names its predecessor, so only an unbroken chain leads to the original offset.
-	for _, v := range []*version{match, match.file.withID, current} {
-		for isFirst := true; v != nil && (isFirst || v.EarlierOffset != nil); v, isFirst = v.earlier, false {
-			verdict.RenewedOffsets = append(verdict.RenewedOffsets, v.Offset)
-		}
-	}
-	slices.Sort(verdict.RenewedOffsets)
-	verdict.RenewedOffsets = slices.Compact(verdict.RenewedOffsets)
-	return verdict
+	return Verdict{State: state, Cause: cause, Record: &v.Record, OriginalOffset: v.file.originalOffset}
 }

@@ -68,8 +68,6 @@ type Verdict struct {
 	CanBeOmitted bool
 	// AddsID is set for a duplicate whose ID has yet to be stored for Record.
 	AddsID bool
-	// RenewedOffsets holds the records on which a duplicate or a refusal relies, in ascending order. An import renews their lifetime.
-	RenewedOffsets []uint64
 }
 
 // IsRefusal reports whether the row is in conflict or ambiguous.
