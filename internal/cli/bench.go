@@ -178,6 +178,7 @@ func addBenchClusterFlags(flags *pflag.FlagSet, c *bench.Config) {
 		c.ServeArgs = append(c.ServeArgs, argument)
 		return nil
 	})
+	cobra.CheckErr(flags.SetAnnotation("serve-arg", repeatable, []string{"true"}))
 	addMemoryFlag(flags, &c.ServeArgs)
 	addSizeFlag(flags, &c.PreloadBytes, "preload", 0, "mixed records to store before the load in the coldest tenth of the groups, which are never truncated")
 	addSizeFlag(flags, &c.DiskBudgetBytes, "disk-budget", 0, "limit on stored imports per host (default: half of its free space)")

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -18,8 +19,12 @@ import (
 	"github.com/milvale/sidelog/internal/localpath"
 )
 
-// commandLineOnly is the annotation of a flag that applyEnvironment skips.
-const commandLineOnly = "command-line-only"
+const (
+	// commandLineOnly is the annotation of a flag that applyEnvironment skips.
+	commandLineOnly = "command-line-only"
+	// repeatable is the annotation of a flag that collects its values although it is no pflag.SliceValue.
+	repeatable = "repeatable"
+)
 
 // excludedFlags holds the flags that cannot be combined with each key, in any command that has both.
 var excludedFlags = map[string][]string{
@@ -28,6 +33,30 @@ var excludedFlags = map[string][]string{
 	"no-data":         {"output-dir"},
 	"keep-all":        {"truncate-consumed", "max-bytes", "drop-oldest", "max-age", "cluster-default"},
 	"cluster-default": {"truncate-consumed", "max-bytes", "drop-oldest", "max-age"},
+}
+
+// checkRepeatedFlags fails if args give two different values to a flag of command that takes one, because pflag drops the first.
+//
+// For `serve` it checks only the directories: `dev` and --serve-arg append to a generated command line in order to override it.
+func checkRepeatedFlags(command *cobra.Command, args []string) error {
+	flags, values := pflag.NewFlagSet("", pflag.ContinueOnError), map[string]string{}
+	flags.SetOutput(io.Discard)
+	flags.AddFlagSet(command.Flags())
+	return flags.ParseAll(args, func(flag *pflag.Flag, value string) error {
+		_, isList := flag.Value.(pflag.SliceValue)
+		if isList || flag.Annotations[repeatable] != nil || command.Name() == "serve" && !isDirectoryFlag(flag) {
+			return nil
+		}
+		if first, isSet := values[flag.Name]; isSet && first != value {
+			return fmt.Errorf("--%s takes one value, but is given as both %q and %q", flag.Name, first, value)
+		}
+		values[flag.Name] = value
+		return nil
+	})
+}
+
+func isDirectoryFlag(flag *pflag.Flag) bool {
+	return flag.Name == "dir" || strings.HasSuffix(flag.Name, "-dir")
 }
 
 // findOverriddenFlags returns the names of the flags that the command line excludes.
@@ -74,7 +103,7 @@ func ignoreEnvironment(flags *pflag.FlagSet, name string) {
 func resolveDirectoryFlags(flags *pflag.FlagSet) error {
 	var errs []error
 	flags.Visit(func(flag *pflag.Flag) {
-		if flag.Value.String() != "" && (flag.Name == "dir" || strings.HasSuffix(flag.Name, "-dir")) {
+		if flag.Value.String() != "" && isDirectoryFlag(flag) {
 			if err := resolveDirectoryFlag(flag); err != nil {
 				errs = append(errs, fmt.Errorf("invalid --%s: %w", flag.Name, err))
 			}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
 )
@@ -49,6 +50,42 @@ func TestIntegerFlagsWithLeadingZerosAreDecimal(t *testing.T) {
 			require.Equal(t, expected, command.Flags().Lookup(flagName).Value.String(), "--%s %s", flagName, text)
 		}
 	}
+}
+
+func TestEveryFlagWithOneValueRefusesASecond(t *testing.T) {
+	refusalCount := 0
+	var checkCommand func(command *cobra.Command)
+	checkCommand = func(command *cobra.Command) {
+		require.NoError(t, command.ParseFlags(nil)) // Adds the inherited flags.
+		command.Flags().VisitAll(func(flag *pflag.Flag) {
+			check := func(first, second string) error {
+				return checkRepeatedFlags(command, append(strings.Fields(command.CommandPath())[1:], "--"+flag.Name+"="+first, "--"+flag.Name+"="+second))
+			}
+			description := command.CommandPath() + " --" + flag.Name
+			require.NoError(t, check("1", "1"), description)
+			_, isList := flag.Value.(pflag.SliceValue)
+			if isList || flag.Name == "serve-arg" || command.Name() == "serve" && !strings.HasSuffix(flag.Name, "dir") {
+				require.NoError(t, check("1", "0"), description)
+				return
+			}
+			refusalCount++
+			require.EqualError(t, check("1", "0"), "--"+flag.Name+` takes one value, but is given as both "1" and "0"`, description)
+		})
+		for _, subcommand := range command.Commands() {
+			checkCommand(subcommand)
+		}
+	}
+	checkCommand(newRootCommand())
+	require.Greater(t, refusalCount, 200)
+}
+
+func TestRepeatedFlagStopsTheCommand(t *testing.T) {
+	for _, args := range []string{"import g p --job-id a --job-id=b", "--json truncate g --before 1 --json=false", "group create g --replicas 3 --replicas 5"} {
+		require.ErrorContains(t, newRootCommand(strings.Fields(args+" --addr=127.0.0.1:0")...).Execute(), "takes one value", args)
+	}
+	command, _, err := newRootCommand().Find([]string{"dev"})
+	require.NoError(t, err)
+	require.NoError(t, checkRepeatedFlags(command, strings.Fields("dev --max-disk 1g -- --max-disk 2g")), "the flags after -- are those of serve")
 }
 
 func TestApplyEnvironment(t *testing.T) {

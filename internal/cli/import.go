@@ -68,7 +68,7 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&c.options.AllowOpenFiles, "allow-open", false, "accept files that a process has open for writing")
 	flags.BoolVar(&c.isDryRun, "dry-run", false, "change nothing, and show which files are saved, missing or in conflict")
 	flags.BoolVar(&c.options.SkipAmbiguous, "skip-ambiguous", false, "treat a file as saved if its bytes are, but it may be another file or version")
-	flags.BoolVar(&c.includesHidden, "include-hidden", false, "also import the names below a directory that start with a dot")
+	flags.BoolVar(&c.includesHidden, "include-hidden", false, "also import the names below a directory that start with a dot, and markers such as _SUCCESS")
 	flags.DurationVar(&c.settleTime, "settle-time", defaultSettleTime, "how long a file must be unchanged to count as complete")
 	flags.IntVar(&c.options.MaxInFlight, "in-flight", 0, "limit on files sent at once (0: the client's default)")
 	flags.BoolVar(&c.createsGroups, "create", false, "create missing groups")
@@ -154,8 +154,8 @@ func invalidateRemainingOfArgs(commandFlags *pflag.FlagSet, args []string) error
 	flags := pflag.NewFlagSet("import", pflag.ContinueOnError)
 	flags.SetOutput(io.Discard)
 	flags.ParseErrorsAllowlist.UnknownFlags = true
-	flags.StringVar(&c.remainingPath, "remaining", "", "")
-	flags.StringVar(&c.manifestPath, "manifest", "", "")
+	remainingPaths := flags.StringArray("remaining", nil, "")
+	flags.StringArrayVar(&c.manifestPaths, "manifest", nil, "")
 	flags.BoolVar(&c.isDryRun, "dry-run", false, "")
 	flags.AddFlagSet(commandFlags)
 	args = slices.DeleteFunc(slices.Clone(args), func(arg string) bool { return strings.HasPrefix(arg, "---") || strings.HasPrefix(arg, "--=") })
@@ -165,7 +165,11 @@ func invalidateRemainingOfArgs(commandFlags *pflag.FlagSet, args []string) error
 		return nil
 	})
 	_ = applyEnvironment(flags)
-	return c.invalidateRemaining()
+	var errs []error
+	for _, c.remainingPath = range *remainingPaths {
+		errs = append(errs, c.invalidateRemaining())
+	}
+	return errors.Join(errs...)
 }
 
 // writeRemaining lists every file if results is nil.
@@ -204,11 +208,13 @@ func (c *importCommand) listFiles(args []string) error {
 	return checkFilesSettled(c.command.Context(), c.files, c.settleTime)
 }
 
-// readsRemaining reports whether the manifest is the file of --remaining.
+// readsRemaining reports whether a manifest is the file of --remaining.
 func (c *importCommand) readsRemaining() bool {
 	remaining, _ := os.Stat(c.remainingPath) // A missing file is the same as no other.
-	manifest, _ := os.Stat(c.manifestPath)
-	return os.SameFile(remaining, manifest)
+	return slices.ContainsFunc(c.manifestPaths, func(path string) bool {
+		manifest, _ := os.Stat(path)
+		return os.SameFile(remaining, manifest)
+	})
 }
 
 // expandEntries sets files. That may take long, so the remaining manifest first gets the entries themselves.

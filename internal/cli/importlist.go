@@ -17,49 +17,72 @@ import (
 
 // importListFlags holds the flags that say which files a job has.
 type importListFlags struct {
-	manifestPath, jobID string
-	shard               shardValue
+	manifestPaths []string
+	jobID         string
+	shard         shardValue
 	// otherShardEntries holds the entries that loadEntries has left out.
 	otherShardEntries []importEntry
 }
 
 func (f *importListFlags) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&f.manifestPath, "manifest", "", "`FILE` with one GROUP[@EPOCH] PATH per line, or CSV with the columns group, path and optionally size, sha256 and id; - is standard input")
+	flags.StringArrayVar(&f.manifestPaths, "manifest", nil, "`FILE` with one GROUP[@EPOCH] PATH per line, or CSV with the columns group, path and optionally size, sha256 and id; - is standard input; can be repeated")
 	flags.StringVar(&f.jobID, "job-id", "", "names the import, whose files then cannot change; a new value imports the same files again")
 	flags.Var(&f.shard, "shard", "take only the groups of shard `I/N`, with I from 0 to N-1 or from 1 to N")
 }
 
-// loadEntries returns this shard's entries of the manifest or of the arguments GROUP PATH... It completes jobID.
-func (f *importListFlags) loadEntries(args []string, report io.Writer) ([]importEntry, error) {
-	list, err := f.loadList(args)
+// loadEntries returns this shard's entries of the manifests or of the arguments GROUP PATH... It completes jobID.
+func (f *importListFlags) loadEntries(args []string, report io.Writer) (entries []importEntry, err error) {
+	switch {
+	case len(f.manifestPaths) > 0 && len(args) == 0:
+		entries, err = f.loadManifests(report)
+	case len(f.manifestPaths) == 0 && len(args) >= 2:
+		for _, path := range args[1:] {
+			entries = append(entries, importEntry{group: args[0], path: path})
+		}
+		err = api.ValidateName("group", args[0])
+	default:
+		err = errors.New("expected either GROUP PATH..., or --manifest FILE for each manifest")
+	}
 	if err != nil {
 		return nil, err
 	}
-	for _, column := range list.ignoredColumns {
-		fmt.Fprintf(report, "%s: ignored the column %.140q, which is none of %s", escapeText(list.path), column, remainingHeader)
-	}
-	switch f.jobID = cmp.Or(f.jobID, list.jobID); {
-	case list.jobID != "" && list.jobID != f.jobID:
-		return nil, fmt.Errorf("--job-id is %.140q, and the job_id of %s is %.140q", f.jobID, list.path, list.jobID)
-	case f.shard.count > 0 && f.jobID == "" && len(list.entries) > 0:
+	if f.shard.count > 0 && f.jobID == "" && len(entries) > 0 {
 		return nil, errors.New("--shard needs --job-id, with the same value for all shards")
 	}
-	f.otherShardEntries = slices.DeleteFunc(slices.Clone(list.entries), func(entry importEntry) bool { return f.shard.ownsGroup(entry.group) })
-	return slices.DeleteFunc(list.entries, func(entry importEntry) bool { return !f.shard.ownsGroup(entry.group) }), api.ValidateJobID(f.jobID)
+	f.otherShardEntries = slices.DeleteFunc(slices.Clone(entries), func(entry importEntry) bool { return f.shard.ownsGroup(entry.group) })
+	return slices.DeleteFunc(entries, func(entry importEntry) bool { return !f.shard.ownsGroup(entry.group) }), api.ValidateJobID(f.jobID)
 }
 
-func (f *importListFlags) loadList(args []string) (*manifest, error) {
-	if f.manifestPath != "" && len(args) == 0 {
-		return loadManifest(f.manifestPath)
+// loadManifests joins the manifests into one list. Without --job-id they must agree on job_id, because
+// the files of a manifest without one would be saved again under another's.
+func (f *importListFlags) loadManifests(report io.Writer) (entries []importEntry, err error) {
+	var first *manifest
+	for index, path := range f.manifestPaths {
+		if slices.Index(f.manifestPaths, path) < index {
+			continue
+		}
+		list, err := loadManifest(path)
+		if err != nil {
+			return nil, err
+		}
+		for _, column := range list.ignoredColumns {
+			fmt.Fprintf(report, "%s: ignored the column %.140q, which is none of %s", escapeText(path), column, remainingHeader)
+		}
+		if len(list.entries) == 0 {
+			continue
+		}
+		switch first = cmp.Or(first, list); {
+		case f.jobID != "" && list.jobID != "" && list.jobID != f.jobID:
+			return nil, fmt.Errorf("--job-id is %.140q, and the job_id of %s is %.140q", f.jobID, path, list.jobID)
+		case f.jobID == "" && list.jobID != first.jobID:
+			return nil, fmt.Errorf("the job_id of %s is %.140q, and that of %s is %.140q; import each by itself, or set --job-id", first.path, first.jobID, path, list.jobID)
+		}
+		entries = append(entries, list.entries...)
 	}
-	if f.manifestPath != "" || len(args) < 2 {
-		return nil, errors.New("expected either GROUP PATH... or --manifest FILE")
+	if first != nil {
+		f.jobID = cmp.Or(f.jobID, first.jobID)
 	}
-	list := &manifest{}
-	for _, path := range args[1:] {
-		list.entries = append(list.entries, importEntry{group: args[0], path: path})
-	}
-	return list, api.ValidateName("group", args[0])
+	return entries, nil
 }
 
 // shardValue is a flag of the form I/N. The zero value owns every group.

@@ -80,7 +80,7 @@ func newImportStatusCommand(options *globalOptions) *cobra.Command {
 }
 
 func (c *importStatusCommand) listFiles(command *cobra.Command) (err error) {
-	if c.report = command.ErrOrStderr(); c.manifestPath != "" {
+	if c.report = command.ErrOrStderr(); len(c.manifestPaths) > 0 {
 		if c.entries, err = c.loadEntries(nil, c.report); err == nil {
 			err = c.listEntries(command.Context(), c.entries)
 		}
@@ -97,7 +97,7 @@ func (c *importStatusCommand) listFiles(command *cobra.Command) (err error) {
 }
 
 func (c *importStatusCommand) listGroups(ctx context.Context) error {
-	if c.manifestPath == "" {
+	if len(c.manifestPaths) == 0 {
 		routes, err := c.client.ListGroups(ctx, c.prefix)
 		for _, route := range routes {
 			if c.shard.ownsGroup(route.Group) {
@@ -220,7 +220,7 @@ func (c *importStatusCommand) scanGroups(ctx context.Context, isFirst, scansAll 
 		})
 	}
 	_ = scans.Wait() // The functions return nil.
-	return newJobStatus(c.jobID, c.groups, c.manifestPath != ""), scanCount
+	return newJobStatus(c.jobID, c.groups, len(c.manifestPaths) > 0), scanCount
 }
 
 func (c *importStatusCommand) printFiles() error {

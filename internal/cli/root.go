@@ -2,6 +2,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,7 @@ func Main(args []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), interruptSignals...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
-	root := newRootCommand()
-	root.SetArgs(args)
+	root := newRootCommand(args...)
 	if command, err := root.ExecuteContextC(ctx); err != nil {
 		if command.Annotations[importNotStarted] != "" {
 			err = errors.Join(err, invalidateRemainingOfArgs(command.Flags(), args))
@@ -29,7 +29,7 @@ func Main(args []string) int {
 	return 0
 }
 
-func newRootCommand() *cobra.Command {
+func newRootCommand(args ...string) *cobra.Command {
 	options := &globalOptions{}
 	root := &cobra.Command{
 		Use:   "sidelog",
@@ -40,12 +40,13 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			if err := applyEnvironment(command.Flags()); err != nil {
+			if err := cmp.Or(checkRepeatedFlags(command, args), applyEnvironment(command.Flags())); err != nil {
 				return err
 			}
 			return resolveDirectoryFlags(command.Flags())
 		},
 	}
+	root.SetArgs(args)
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())
 	})
