@@ -249,14 +249,14 @@ func testImportStoresIDOfMovedFile(f importFixture) {
 }
 
 func testImportEqualFileOfOtherHost(f importFixture) {
-	f.writeFiles("h1/_SUCCESS=A")
-	f.requireManifestImport("A", "h1/_SUCCESS=A")
+	f.writeFiles("h1/_DONE=A")
+	f.requireManifestImport("A", "h1/_DONE=A")
 	f.remove("h1")
-	f.writeFiles("h2/_SUCCESS=A")
-	for _, row := range []string{"h2/_SUCCESS", "h2/_SUCCESS=A", "h2/_SUCCESS=A h2"} {
+	f.writeFiles("h2/_DONE=A")
+	for _, row := range []string{"h2/_DONE", "h2/_DONE=A", "h2/_DONE=A h2"} {
 		f.requireManifestRefusal(`ambiguous.*offset 0`, "A", row)
 	}
-	f.requireManifestImport("AA", "h1/_SUCCESS=A", "h2/_SUCCESS")
+	f.requireManifestImport("AA", "h1/_DONE=A", "h2/_DONE")
 }
 
 func testImportKeepGoing(f importFixture) {
@@ -284,7 +284,7 @@ func testImportKeepGoing(f importFixture) {
 }
 
 func testImportRemainingKeepsIdentity(f importFixture) {
-	f.writeFiles("mon/p=A", "tue/p=A", "wed/p=B", "in/_SUCCESS=C", "out/sub/_SUCCESS=C")
+	f.writeFiles("mon/p=A", "tue/p=A", "wed/p=B", "in/_DONE=C", "out/sub/_DONE=C")
 	rows, remaining := []string{"mon/p", "in", "late", "tue/p", "wed/p", "out"}, filepath.Join(f.t.TempDir(), "remaining.csv")
 	f.requireFailure(`4 of 6 files failed`, append([]string{"import", "--keep-going", "--remaining", remaining}, f.writeManifest("manifest.csv", rows...)...)...)
 	f.writeFiles("late=L")
@@ -292,7 +292,7 @@ func testImportRemainingKeepsIdentity(f importFixture) {
 	for range 2 {
 		f.run("import", "--manifest", remaining, "--remaining", remaining)
 	}
-	require.Regexp(f.t, `(?m)^5\t.*\tsub/_SUCCESS\tj$`, f.run("read", f.group, "--no-data"))
+	require.Regexp(f.t, `(?m)^5\t.*\tsub/_DONE\tj$`, f.run("read", f.group, "--no-data"))
 	f.requireManifestImport("ACLABC", rows...)
 }
 
@@ -309,10 +309,10 @@ func testImportRemainingAfterKill(f importFixture) {
 }
 
 func testImportRemainingWithAbsentCopy(f importFixture) {
-	f.writeFiles("m0/_SUCCESS=A", "m2/_SUCCESS=A")
-	rows, remaining := []string{"m0/_SUCCESS=A", "m1/_SUCCESS=A", "m2/_SUCCESS=A"}, filepath.Join(f.t.TempDir(), "remaining.csv")
+	f.writeFiles("m0/_DONE=A", "m2/_DONE=A")
+	rows, remaining := []string{"m0/_DONE=A", "m1/_DONE=A", "m2/_DONE=A"}, filepath.Join(f.t.TempDir(), "remaining.csv")
 	f.requireFailure(`2 of 3 files failed`, append([]string{"import", "--keep-going", "--remaining", remaining}, f.writeManifest("manifest.csv", rows...)...)...)
-	f.writeFiles("m1/_SUCCESS=A")
+	f.writeFiles("m1/_DONE=A")
 	f.run("import", "--manifest", remaining)
 	f.requireManifestImport("AAA", rows...)
 }

@@ -157,12 +157,12 @@ func testImportAfterRecordWithoutFingerprint(f importFixture) {
 	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodPost, fmt.Sprintf("http://%s/v1/groups/%s/records", f.addresses[0], f.group),
 		strings.NewReader(strings.Repeat("A", f.sizeBytes)))
 	require.NoError(f.t, err)
-	request.Header = http.Header{"Sidelog-Import-Name": {"_SUCCESS"}, "Sidelog-Import-Source": {f.root + "/h1/_SUCCESS"}}
+	request.Header = http.Header{"Sidelog-Import-Name": {"_DONE"}, "Sidelog-Import-Source": {f.root + "/h1/_DONE"}}
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(f.t, err)
 	require.NoError(f.t, response.Body.Close())
-	f.writeFiles("h2/_SUCCESS=A", "h2/p=B")
-	f.requireRefusal("h2", `_SUCCESS.*ambiguous`, "A")
+	f.writeFiles("h2/_DONE=A", "h2/p=B")
+	f.requireRefusal("h2", `_DONE.*ambiguous`, "A")
 }
 
 func testImportCorrectedFromOtherSource(f importFixture) {
@@ -251,11 +251,11 @@ func testImportRemainingAfterInvalidFlag(f importFixture) {
 }
 
 func testImportRemainingOfAbsentDirectory(f importFixture) {
-	f.writeFiles("m0/_SUCCESS=S", "m0/p=A", "m2/_SUCCESS=S", "m2/p=C")
+	f.writeFiles("m0/_DONE=S", "m0/p=A", "m2/_DONE=S", "m2/p=C")
 	remaining := filepath.Join(f.t.TempDir(), "remaining.csv")
 	f.requireRefusal("m0 m1 m2 --job-id=j --keep-going --include-hidden --remaining="+remaining, `m1.*no such file`, "SA")
 	f.requireFailure(`m1.*no such file`, "import", "--manifest", remaining, "--remaining", remaining)
-	f.writeFiles("m1/.hidden=H", "m1/_SUCCESS=S", "m1/p=B")
+	f.writeFiles("m1/.hidden=H", "m1/_DONE=S", "m1/p=B")
 	f.run("import", "--manifest", remaining)
 	f.requireImport("m0 m1 m2 --job-id=j", "SAHSBSC")
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -51,7 +52,7 @@ func (e *importEntry) getRelativePath() string {
 
 // fileLister expands directories and prefixes, in lexical order.
 type fileLister struct {
-	// includesHidden also lists the names below a directory that start with a dot. The others go to report.
+	// includesHidden also lists the names below a directory that start with a dot or match markerPattern. The others go to report.
 	includesHidden bool
 	report         io.Writer
 	// excludedFile, if set, is the command's own output, which a directory may hold.
@@ -63,8 +64,7 @@ type fileLister struct {
 	retryTimeout    time.Duration
 	outageStartTime time.Time
 
-	files       []importFile
-	hiddenCount int
+	files []importFile
 }
 
 // listEntries replaces files.
@@ -78,52 +78,45 @@ func (l *fileLister) listEntries(ctx context.Context, entries []importEntry) (er
 	}
 	l.files = make([]importFile, 0, len(entries))
 	for _, entry := range entries {
-		fileCount, hiddenCount := len(l.files), l.hiddenCount
-		switch l.addEntry(ctx, entry); {
-		case ctx.Err() != nil:
+		if err := l.addEntry(ctx, entry); ctx.Err() != nil {
 			return context.Cause(ctx)
-		case len(l.files) > fileCount:
-		case l.hiddenCount > hiddenCount:
-			l.addFile(entry, nil, fmt.Errorf("directory %s %w other than hidden ones, which --include-hidden imports", entry.path, errNoFiles))
-		default:
-			l.addFile(entry, nil, fmt.Errorf("directory %s %w", entry.path, errNoFiles))
+		} else if err != nil {
+			l.files = append(l.files, importFile{importEntry: entry, err: err})
 		}
 	}
 	return nil
 }
 
-func (l *fileLister) addEntry(ctx context.Context, entry importEntry) {
-	var (
-		info fs.FileInfo
-		err  error
-	)
+// addEntry adds no file if it fails.
+func (l *fileLister) addEntry(ctx context.Context, entry importEntry) (err error) {
+	var info fs.FileInfo
 	isURL := s3source.IsURL(entry.path)
 	if !isURL && entry.sha256 == nil {
 		info, err = os.Stat(entry.path)
 	}
 	switch isDirectory := info != nil && info.IsDir() || isURL && s3source.IsPrefix(entry.path); {
 	case os.SameFile(info, l.excludedFile):
-		l.addFile(entry, nil, fmt.Errorf("%s is the file of --remaining", entry.path))
+		return fmt.Errorf("%s is the file of --remaining", entry.path)
+	case strings.HasSuffix(entry.path, copyingSuffix):
+		return fmt.Errorf("%s is an incomplete copy, which Hadoop renames once it is complete", entry.path)
 	case !isDirectory:
-		l.addFile(entry, info, err)
+		l.files = append(l.files, newListedFile(entry, info, err))
+		return nil
 	case entry.id != "" || entry.sizeBytes != nil || entry.sha256 != nil:
-		l.addFile(entry, nil, fmt.Errorf("%s is a directory, which can have no size, sha256 or id", entry.path))
-	case isURL:
-		l.addPrefix(ctx, entry)
-	default:
-		l.addDirectory(entry)
+		return fmt.Errorf("%s is a directory, which can have no size, sha256 or id", entry.path)
 	}
+	return l.addDirectory(ctx, entry)
 }
 
-func (l *fileLister) addFile(entry importEntry, info fs.FileInfo, err error) {
-	if info != nil && !info.Mode().IsRegular() {
-		info, err = nil, fmt.Errorf("%s is not a regular file", entry.path)
+// newListedFile takes the results of os.Stat, which are both nil if it was not called.
+func newListedFile(entry importEntry, info fs.FileInfo, err error) importFile {
+	switch {
+	case info == nil:
+		return importFile{importEntry: entry, err: err}
+	case !info.Mode().IsRegular():
+		return importFile{importEntry: entry, err: fmt.Errorf("%s is not a regular file", entry.path)}
 	}
-	file := importFile{importEntry: entry, info: info, err: err}
-	if info != nil {
-		file.listedBytes = info.Size()
-	}
-	l.files = append(l.files, file)
+	return importFile{importEntry: entry, info: info, listedBytes: info.Size()}
 }
 
 // makeChild returns the entry of path, which is below the directory e.
@@ -138,54 +131,102 @@ func (e importEntry) makeChild(path string) importEntry {
 	return e
 }
 
-// skipHidden reports child if isHidden, unless such names are included.
-func (l *fileLister) skipHidden(child importEntry, isHidden bool) (isSkipped bool) {
-	if isSkipped = isHidden && !l.includesHidden && !child.includesHidden; isSkipped {
-		l.hiddenCount++
-		fmt.Fprintf(l.report, "%sskipped hidden %s; --include-hidden imports it\n", child.origin, escapeText(child.path))
-	}
-	return isSkipped
-}
-
-func (l *fileLister) addDirectory(entry importEntry) {
+// listDirectory returns everything below a local directory, except what is below a hidden one that is not imported.
+// The path of each directory ends with a separator.
+func (l *fileLister) listDirectory(entry importEntry) (children []importFile) {
 	// The trailing separator makes WalkDir follow a root that is a symbolic link.
-	entry.path = localpath.Clean(entry.path)
-	root, fileCount := entry.path+string(filepath.Separator), len(l.files)
+	root := entry.path + "/"
 	_ = filepath.WalkDir(root, func(path string, found fs.DirEntry, err error) error { // Each error becomes a file's.
 		switch child := entry.makeChild(path); {
 		case err != nil:
-			l.addFile(child, nil, err)
-		case l.skipHidden(child, path != root && found.Name()[0] == '.'):
-			if found.IsDir() {
-				return fs.SkipDir
-			}
+			children = append(children, importFile{importEntry: child, err: err})
 		case !found.IsDir():
 			if info, err := os.Stat(path); !os.SameFile(info, l.excludedFile) {
-				l.addFile(child, info, err)
+				children = append(children, newListedFile(child, info, err))
+			}
+		case path != root:
+			child.path += "/"
+			children = append(children, importFile{importEntry: child})
+			if found.Name()[0] == '.' && !l.includesHidden && !entry.includesHidden && !stagingPattern.MatchString(child.path) {
+				return fs.SkipDir
 			}
 		}
 		return nil
 	})
-	// WalkDir sorts each directory by itself, which puts "a/x" before "a-b/x".
-	slices.SortStableFunc(l.files[fileCount:], func(a, b importFile) int { return strings.Compare(a.path, b.path) })
+	return children
 }
 
-func (l *fileLister) addPrefix(ctx context.Context, entry importEntry) {
-	var objects []s3source.Object
+// listPrefix returns the objects and directory markers below a prefix.
+func (l *fileLister) listPrefix(ctx context.Context, entry importEntry) (children []importFile, err error) {
 	for token, isLast := "", false; !isLast; isLast = token == "" {
-		page, nextToken, err := l.listPage(ctx, entry.path, token)
-		if err != nil {
-			l.addFile(entry, nil, err)
-			return
+		var page []s3source.Object
+		if page, token, err = l.listPage(ctx, entry.path, token); err != nil {
+			return nil, err
 		}
-		objects, token = append(objects, page...), nextToken
-	}
-	slices.SortFunc(objects, func(a, b s3source.Object) int { return strings.Compare(a.URL, b.URL) }) // Not every store lists in order.
-	for _, object := range objects {
-		if child := entry.makeChild(object.URL); !l.skipHidden(child, strings.Contains("/"+strings.TrimPrefix(object.URL, entry.path), "/.")) {
-			l.files = append(l.files, importFile{importEntry: child, listedBytes: object.SizeBytes, objectVersion: sourceid.HashETag(object.ETag)})
+		for _, object := range page {
+			children = append(children, importFile{importEntry: entry.makeChild(object.URL), listedBytes: object.SizeBytes, objectVersion: sourceid.HashETag(object.ETag)})
 		}
 	}
+	return children, nil
+}
+
+// addDirectory adds the files of a directory or prefix, or else fails without adding one.
+func (l *fileLister) addDirectory(ctx context.Context, entry importEntry) (err error) {
+	var children []importFile
+	rootPath, rootName := entry.path, filepath.Base(entry.path)+"/"
+	if !s3source.IsURL(entry.path) {
+		entry.path = localpath.Clean(entry.path)
+		// WalkDir cleans the paths, so those below "." have no prefix.
+		children, rootPath = l.listDirectory(entry), strings.TrimSuffix(filepath.Join(entry.path, "x"), "x")
+	} else if children, err = l.listPrefix(ctx, entry); err != nil {
+		return err
+	}
+	// WalkDir sorts each directory by itself, which puts "a/x" before "a-b/x", and not every store lists in order.
+	slices.SortStableFunc(children, func(a, b importFile) int { return strings.Compare(a.path, b.path) })
+	names := make([]string, len(children))
+	for index, child := range children {
+		names[index] = rootName + strings.TrimPrefix(child.path, rootPath)
+	}
+	if err := checkJobOutput(names, func(name string) ([]byte, error) { return l.readFile(ctx, children[slices.Index(names, name)].path) }); err != nil {
+		return fmt.Errorf("%s holds the output of an unfinished or failed job: %w; import it once the job has succeeded and that is removed, or list the complete files", entry.path, err)
+	}
+	fileCount, hiddenCount, markerNames := len(l.files), 0, []string(nil)
+	for index, child := range children {
+		name, includesAll := names[index][len(rootName)-1:], l.includesHidden || entry.includesHidden
+		isDirectory := strings.HasSuffix(name, "/") && child.err == nil
+		switch {
+		case !includesAll && !isDirectory && markerPattern.MatchString(path.Base(name)):
+			markerNames = append(markerNames, name[1:])
+		case !includesAll && strings.Contains(name, "/.") && !stagingPattern.MatchString(name):
+			hiddenCount++
+			fmt.Fprintf(l.report, "%sskipped hidden %s; --include-hidden imports it\n", entry.origin, escapeText(strings.TrimSuffix(child.path, "/")))
+		case !isDirectory:
+			l.files = append(l.files, child)
+		}
+	}
+	if len(markerNames) > 0 {
+		fmt.Fprintf(l.report, "%sskipped %d marker and checksum files of Spark or Hadoop in %s, such as %s; --include-hidden imports them\n",
+			entry.origin, len(markerNames), escapeText(entry.path), escapeText(markerNames[len(markerNames)-1]))
+	}
+	switch {
+	case len(l.files) > fileCount:
+		return nil
+	case hiddenCount+len(markerNames) > 0:
+		return fmt.Errorf("directory %s %w other than hidden ones and markers, which --include-hidden imports", entry.path, errNoFiles)
+	}
+	return fmt.Errorf("directory %s %w", entry.path, errNoFiles)
+}
+
+func (l *fileLister) readFile(ctx context.Context, path string) ([]byte, error) {
+	if !s3source.IsURL(path) {
+		return os.ReadFile(path)
+	}
+	object, _, err := l.objects.Open(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	defer object.Close()
+	return io.ReadAll(object)
 }
 
 // listPage repeats s3source.Store.ListPage until retryTimeout has passed without a page.

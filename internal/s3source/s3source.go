@@ -141,7 +141,7 @@ type Object struct {
 	SizeBytes int64
 }
 
-// ListPage returns one page of the objects below prefixURL, without directory markers.
+// ListPage returns one page of the objects below prefixURL, including the empty ones that mark a directory.
 // token is empty for the first page, and nextToken after the last.
 func (s *Store) ListPage(ctx context.Context, prefixURL, token string) (objects []Object, nextToken string, err error) {
 	r := s.startRequest(ctx, prefixURL)
@@ -166,11 +166,11 @@ func (s *Store) ListPage(ctx context.Context, prefixURL, token string) (objects 
 		return nil, "", fmt.Errorf("%s: the listing may be incomplete: a truncated page has no new NextContinuationToken, which ListObjectsV2 requires", prefixURL)
 	}
 	for _, object := range page.Contents {
-		if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") {
-			objects = append(objects, Object{urlPrefix + bucket + "/" + key, aws.ToString(object.ETag), aws.ToInt64(object.Size)})
-		} else if sizeBytes := aws.ToInt64(object.Size); sizeBytes > 0 {
+		key, sizeBytes := aws.ToString(object.Key), aws.ToInt64(object.Size)
+		if strings.HasSuffix(key, "/") && sizeBytes > 0 {
 			return nil, "", fmt.Errorf("%s: the key %q ends with a slash like a directory marker, but has %d bytes; rename that object, or list the others in a manifest", prefixURL, key, sizeBytes)
 		}
+		objects = append(objects, Object{urlPrefix + bucket + "/" + key, aws.ToString(object.ETag), sizeBytes})
 	}
 	return objects, nextToken, nil
 }

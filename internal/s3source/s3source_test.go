@@ -97,14 +97,14 @@ func TestUnresponsiveStoreBlocksOnlyOneRequest(t *testing.T) {
 	require.NoError(t, statObject("second", time.Minute))
 }
 
-func TestListingSkipsOnlyEmptyDirectoryMarkers(t *testing.T) {
+func TestListingAcceptsOnlyEmptyDirectoryMarkers(t *testing.T) {
 	store := startStore(t, func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.WriteString(writer, "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a/</Key><Size>"+
 			path.Base(request.URL.Query().Get("prefix"))+"</Size></Contents></ListBucketResult>")
 	})
 	objects, _, err := store.ListPage(t.Context(), "s3://bucket/0/", "")
 	require.NoError(t, err)
-	require.Empty(t, objects)
+	require.Equal(t, []Object{{URL: "s3://bucket/a/"}}, objects)
 	_, _, err = store.ListPage(t.Context(), "s3://bucket/5/", "")
 	require.ErrorContains(t, err, `the key "a/"`)
 }
