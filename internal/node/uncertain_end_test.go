@@ -93,7 +93,6 @@ func checkUncertainEndIsBounded(t *testing.T, loseRecord func(*testCluster) test
 		// The holder's handshake is no bound, and a restart forgets nothing.
 		lagging.stop()
 		holder.start()
-		waitUntil(t, "the holder's handshake arrives", func() bool { return damaged.confirmation.peers.IsConfirmedBy(holder.StoreID()) })
 		holder.stop()
 		time.Sleep(2 * confirmationCheckInterval)
 		require.Len(t, damaged.directory.GetRecord().ConfirmedBy, 2)
@@ -254,20 +253,6 @@ func TestCopyThatAnEarlierReleaseConfirmedLosesNoAcknowledgedRecord(t *testing.T
 		require.NoError(t, n.directory.UpdateRecord(func(r *identity.Record) { r.IsCopy, r.ConfirmedBy = true, storeIDs }))
 		n.stop()
 		knownbug.ExpectFailure(t, "An old copy that release 9e0eb49 has confirmed counts as current", g.findLeaderWithoutHolder(n.start))
-	})
-}
-
-func TestFirstHandshakeOutsideAGroupDoesNotStopAConfirmedCopy(t *testing.T) {
-	runVersion3ClusterOfSize(t, 4, func(t *testing.T, c *testCluster) {
-		g, n, outsider := c.createGroupOn(c.nodes[:3]), c.nodes[2], c.nodes[3]
-		g.appendRecords([]byte("acknowledged"))
-		storeIDs := []uint64{c.nodes[0].StoreID(), c.nodes[1].StoreID()}
-		require.NoError(t, n.directory.UpdateRecord(func(r *identity.Record) { r.IsCopy, r.ConfirmedBy = true, storeIDs }))
-		n.stop()
-		c.nodes[0].stop()
-		n.start()
-		require.True(t, n.confirmation.peers.IsConfirmedBy(outsider.StoreID()))
-		require.True(t, g.hasLeaderWithoutFirstNode())
 	})
 }
 

@@ -44,7 +44,7 @@ func (l *leader) findRelayRoute(ctx context.Context, groupID uint64) relayRoute 
 	return relayRoute{}
 }
 
-// listRelayRoutes pairs the group's silent voters with a sample of the other stores. It returns none before cluster version 4.
+// listRelayRoutes pairs the group's silent voters with a sample of the other stores.
 func (l *leader) listRelayRoutes(groupID uint64) (routes []relayRoute) {
 	l.inspect(func(c *control.Controller) {
 		if c.IsDeleted(groupID) {

@@ -61,8 +61,7 @@ func (s *Service) runMetaLog() {
 	}
 }
 
-// transferMetaLeadership lets another voter run the controller, because a catalog record is damaged
-// here (I13). Its repair needs cluster version 3, which only the controller can activate.
+// transferMetaLeadership lets another voter run the controller, because a catalog record is damaged here (I13).
 func (s *Service) transferMetaLeadership(config *pb.Descriptor) {
 	voters := catalog.ListVoters(config)
 	// The order is random, because the record may be damaged on another voter too.

@@ -23,7 +23,6 @@ type Node interface {
 	GetClusterVersion() uint32
 	// GetRequiredVersion reaches a version before any node can activate it.
 	GetRequiredVersion() uint32
-	RequireClusterVersion(version uint32, feature string) error
 	RaiseClusterVersion(required, active uint32) error
 	FormerStoreIDs() []uint64
 	DiscardFormerStore(storeID uint64, keepGroupIDs []uint64) error
@@ -33,7 +32,6 @@ type Node interface {
 	RecordUnusedGroupIDs(firstID, endID uint64)
 	SetAddresses(addresses map[uint64]string) error
 	ListAddresses() map[uint64]string
-	SetDefaultRetention(retention *api.Retention) error
 	ConfirmDefaultRetention(retention *api.Retention, requestTime time.Time) error
 	GetReportSignal() <-chan struct{}
 	ListRevokedCertificates() security.RevocationList

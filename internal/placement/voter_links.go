@@ -10,9 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/health"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -83,8 +80,7 @@ func (s *Service) describeDisconnectedGroups(ctx context.Context, verdicts []hea
 	}
 }
 
-// probeLink reports whether the store at sourceAddress reaches l.targetID. A release before
-// cluster version 4 cannot tell, so its outgoing links count as working.
+// probeLink reports whether the store at sourceAddress reaches l.targetID.
 func (s *Service) probeLink(ctx context.Context, l link, sourceAddress string) bool {
 	peer, err := s.connections.getPeer(sourceAddress)
 	if err != nil {
@@ -93,5 +89,5 @@ func (s *Service) probeLink(ctx context.Context, l link, sourceAddress string) b
 	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 	defer cancel()
 	response, err := peer.CountReachableStores(ctx, &metapb.CountReachableStoresRequest{Recipient: s.buildRecipient(l.sourceID), StoreIds: []uint64{l.targetID}})
-	return response.GetStoreCount() == 1 || status.Code(err) == codes.Unimplemented
+	return err == nil && response.StoreCount == 1
 }

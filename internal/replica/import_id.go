@@ -181,7 +181,7 @@ type importIDRequest struct {
 	done   func(*api.Error)
 }
 
-// AddImportID implements api.ImportQuery.AddIdAtOffset. The caller checks the cluster version.
+// AddImportID implements api.ImportQuery.AddIdAtOffset.
 func (s *Set) AddImportID(target Target, query ImportQuery, offset uint64, done func(*api.Error)) {
 	// The proposal can outlive the caller's request.
 	query.JobID, query.File, query.Digest = strings.Clone(query.JobID), query.File.CloneVT(), slices.Clone(query.Digest)

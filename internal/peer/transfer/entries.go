@@ -21,7 +21,7 @@ var entryStreamRequest = scheduler.Request{Class: scheduler.ClassRead, CostBytes
 // EntryReader answers a peer's request for copies of entries.
 type EntryReader func(ctx context.Context, request *pb.EntryRequest) (*pb.EntryResponse, error)
 
-// FetchEntries asks the sources, healthy ones first, for copies of entries (I13). It needs cluster version 3.
+// FetchEntries asks the sources, healthy ones first, for copies of entries (I13).
 // buildRequest returns the first request for a store, and receive the next one; nil ends the exchange
 // with that store. The result joins the errors of the stores that failed.
 func (s *Service) FetchEntries(ctx context.Context, sources []uint64,

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/peer/pacing"
 )
 
@@ -74,7 +73,7 @@ func TestPingReplyWaitsForACongestedLink(t *testing.T) {
 		defer dialer.Close()
 		go func() {
 			defer acceptor.Close()
-			_ = p.answerPings(acceptor, pb.ClusterVersion2) // It ends with the connection.
+			_ = p.answerPings(acceptor) // It ends with the connection.
 		}()
 		require.NoError(t, writePing(dialer, a.buildPing(0)))
 		advanceTime(2 * inboundSessionTimeout)

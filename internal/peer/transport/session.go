@@ -115,7 +115,7 @@ func (p *peer) openSession(ctx context.Context, result dialResult) *session {
 		peer:        p,
 		id:          result.sessionID,
 		bootID:      result.hello.GetSyncPosition().GetBootId(),
-		wireVersion: negotiateWireVersion(result.hello),
+		wireVersion: min(result.hello.MaxVersion, maxWireVersion),
 		conn:        result.conn,
 		pingDue:     make(chan struct{}, 1),
 	}

@@ -210,7 +210,7 @@ func (c *Controller) Plan(now time.Time) Plan {
 		}
 	}
 	c.actions.sendRemovals(&c.storeTable, c.buildRemoval)
-	c.saveVerification(c.mutation, c.activeVersion)
+	c.saveVerification(c.mutation)
 	return Plan{Mutations: c.takeMutations(), Batches: c.actions.takeBatches(&c.storeTable)}
 }
 

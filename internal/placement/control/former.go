@@ -89,7 +89,7 @@ func (c *Controller) AdoptFormerGroups(configs []*pb.Descriptor) {
 	SortForAdoption(configs)
 	for _, config := range configs {
 		if len(config.Members) > 0 {
-			c.adoptGroup(&pb.ReplicaSummary{Group: config}, c.activeVersion)
+			c.adoptGroup(&pb.ReplicaSummary{Group: config})
 		} else {
 			c.observeDeletion(config.GroupId)
 		}

@@ -110,9 +110,9 @@ func (c *Controller) markLost(lost, successor *store) {
 func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group {
 	groupID := replica.GetGroup().GetGroupId()
 	if replica.GetIsRetired() {
-		c.observeRetiredReplica(s, replica.Group)
+		c.observeRetiredReplica(replica.Group)
 	} else {
-		c.adoptGroup(replica, s.status.GetClusterVersion())
+		c.adoptGroup(replica)
 	}
 	if replica.GetDeleted() && !replica.IsRetired {
 		c.DeleteGroup(groupID)

@@ -59,7 +59,7 @@ type Envelope struct {
 	Blocked bool
 	// Watched means that the sender serves readers, and needs each commit index at once.
 	Watched bool
-	// OmitsUncommitted means that the leader has entries after Commit, although this KindAppend has none. It needs cluster version 4.
+	// OmitsUncommitted means that the leader has entries after Commit, although this KindAppend has none.
 	OmitsUncommitted bool
 	// TruncatedIndex and FirstOffset repeat the committed truncation point on heartbeats
 	// and keepalives, because a full follower may never reach the entry that frees it.
