@@ -41,7 +41,7 @@ func newServeCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&config.Directory, "dir", "", "data `directory` (required)")
-	flags.StringVar(&config.StampDirectory, "stamp-dir", "", "`directory` on another volume for one empty file, which shows after a reboot that the data volume was not rolled back; each commit syncs it")
+	flags.StringVar(&config.StampDirectory, "stamp-dir", "", "`directory` on another disk, which is never restored with the data, for one empty file that shows after a reboot that the data was not rolled back; each commit syncs it")
 	flags.StringVar(&config.Listen, "listen", defaultAddress, "`HOST:PORT` for clients and peers")
 	flags.StringVar(&config.Advertise, "advertise", "", "`HOST:PORT` by which others reach this node (default: --listen)")
 	flags.StringSliceVar(&config.Join, "join", nil, "`addresses` of a few nodes of the cluster, separated by commas")

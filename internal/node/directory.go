@@ -31,8 +31,8 @@ func (n *Node) bindMainStore() error {
 	if copyCause != "" {
 		n.config.Logger.Warn("the data directory may be outdated; each replica compares its log with the other voters' before it votes", "cause", copyCause)
 	}
-	if n.config.StampDirectory != "" && !n.directory.HasStampOnOtherVolume() {
-		n.config.Logger.Warn("--stamp-dir is on the data volume, so after a reboot the replicas wait for all other voters", "path", n.config.StampDirectory)
+	if err := n.directory.CheckStampDevice(); err != nil {
+		n.config.Logger.Warn("--stamp-dir may be restored together with the data, so after a reboot the replicas wait for all other voters", "cause", err)
 	}
 	record := n.directory.GetRecord()
 	n.storeID = record.StoreID

@@ -17,15 +17,16 @@ import (
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
-// externalMarker repeats the marker's name in a directory on another volume, durably before each commit is acknowledged.
+// externalMarker repeats the marker's name in a directory on another device, durably before each commit is acknowledged.
 // A missing file only proves nothing, so several stores can share the directory and a cleanup is harmless.
 type externalMarker struct {
 	// directory is "" if there is none.
 	directory string
 	name      markerName
-	// isOnOtherVolume is set by compareWithStamp. On the data volume, a stamp exposes only a restore of files.
-	isOnOtherVolume bool
-	// device is that of directory at the start.
+	// sharedDeviceErr is nil if no image of a device can hold both the stamp and the data. Otherwise the
+	// stamp exposes only a restore of files, and is not synced. It is set by compareWithStamp.
+	sharedDeviceErr error
+	// device is the st_dev of directory at the start.
 	device uint64
 }
 
@@ -48,11 +49,12 @@ func (d *Directory) compareWithStamp(store *logstore.Store) (stampVerdict, error
 	}
 	markers, listErr := d.listMarkers()
 	stampID, stampErr := readFileID(e.directory)
-	dataID, dataErr := d.guard.readID(d.path)
-	if err := errors.Join(listErr, stampErr, dataErr); err != nil {
+	if err := errors.Join(listErr, stampErr); err != nil {
 		return stampProvesNothing, err
 	}
-	e.device, e.isOnOtherVolume = stampID.device, stampID.device != dataID.device
+	if e.device = stampID.device; !isInMemory(d.fs) {
+		e.sharedDeviceErr = checkSeparateDevices(d.path, e.directory)
+	}
 	verdict := stampProvesNothing
 	for _, stamp := range stamps {
 		position := parseMarkerName(stamp).position
@@ -61,15 +63,31 @@ func (d *Directory) compareWithStamp(store *logstore.Store) (stampVerdict, error
 		}
 		// Only the last commit, which was not acknowledged, can be missing from a stamp that has followed the store.
 		isOutdated := store.HasReached(logstore.SyncPosition{BootID: position.BootID, SyncCount: position.SyncCount + 2})
-		if e.isOnOtherVolume && !isOutdated && slices.ContainsFunc(markers, func(name string) bool { return parseMarkerName(name).position.BootID == position.BootID }) {
+		if e.sharedDeviceErr == nil && !isOutdated && slices.ContainsFunc(markers, func(name string) bool { return parseMarkerName(name).position.BootID == position.BootID }) {
 			verdict = stampAgrees
 		}
 	}
 	return verdict, nil
 }
 
-// HasStampOnOtherVolume reports whether a stamp can prove a later start current. It must follow BindMainStore.
-func (d *Directory) HasStampOnOtherVolume() bool { return d.external.isOnOtherVolume }
+// CheckStampDevice says why the stamp cannot prove a later start current. It is nil without a stamp, and must follow BindMainStore.
+func (d *Directory) CheckStampDevice() error { return d.external.sharedDeviceErr }
+
+// checkSeparateDevices fails unless the two directories are known to share no device.
+// Their st_dev cannot tell: it differs between the partitions, logical volumes and subvolumes of one disk.
+func checkSeparateDevices(dataDirectory, stampDirectory string) error {
+	dataDevices, dataErr := listBackingDevices(dataDirectory)
+	stampDevices, stampErr := listBackingDevices(stampDirectory)
+	if err := errors.Join(dataErr, stampErr); err != nil {
+		return fmt.Errorf("cannot list the block devices of %s and %s: %w", dataDirectory, stampDirectory, err)
+	}
+	for _, device := range stampDevices {
+		if slices.Contains(dataDevices, device) {
+			return fmt.Errorf("%s and %s are both stored on device %s", dataDirectory, stampDirectory, device)
+		}
+	}
+	return nil
+}
 
 // isWithin compares inodes, so that links and relative paths make no difference.
 func (e *externalMarker) isWithin(dataDirectory string) bool {
@@ -122,7 +140,7 @@ func (e *externalMarker) saveName(name markerName) error {
 			err = errors.Join(err, writeErr)
 		}
 	}
-	if err == nil && e.isOnOtherVolume {
+	if err == nil && e.sharedDeviceErr == nil {
 		err = localfile.SyncDirectoryFS(vfs.Default, e.directory)
 	}
 	if err != nil {

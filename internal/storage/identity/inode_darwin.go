@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -55,3 +56,6 @@ func readMountID(path string) string {
 	}
 	return fmt.Sprintf("%s/%d", bootID, id.device)
 }
+
+// listBackingDevices always fails, because the volumes of one APFS container have different device numbers.
+func listBackingDevices(string) ([]string, error) { return nil, errors.ErrUnsupported }
