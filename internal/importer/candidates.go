@@ -34,7 +34,9 @@ func newCandidates(h *history, indexesSizes bool) candidates {
 			keys = append(keys, candidateKey{content: describeSize(v.SizeBytes), name: v.Name, usesName: true})
 		}
 		for _, key := range keys {
-			key.hasID, key.isSuperseded = v.file.id != "", v != v.file.getCurrent()
+			// A superseded version without an ID may be another file, whose path the one with the ID took.
+			key.isSuperseded = v != v.file.getCurrent()
+			key.hasID = v.ID != "" || v.file.id != "" && (key.content == "" || !key.isSuperseded)
 			c[key] = append(c[key], v)
 		}
 	}

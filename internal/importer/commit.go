@@ -28,6 +28,8 @@ func (r *Request) MakeRow() Row {
 	}
 }
 
+func (r *Request) isOwnRun(v *version) bool { return v.RunID != 0 && v.RunID == r.File.RunId }
+
 // DecideCommit returns the leader's verdict. For StateSave with a Record, the leader stores Verdict.OriginalOffset; otherwise it stores none.
 //
 // records must include what Decide needs for steps 1 to 3, and the record at CorrectsOffset. With CheckedOffset, step 4 needs those
@@ -44,6 +46,10 @@ func DecideCommit(request Request, records []Record) Verdict {
 
 func (h *history) decideChecked(request *Request, row *Row) Verdict {
 	r := &decidedRow{Row: *row, match: h.matchRow(row, true)}
+	// An earlier row of the same list can give its file the bytes of this row, which Decide did not match with it.
+	if current := r.match.getCurrent(); current != nil && request.isOwnRun(current) && (current.Path != row.Path || current.Name != row.Name) {
+		r.match = nil
+	}
 	if r.match == nil && row.CorrectsOffset != nil {
 		if r.match = h.matchOffset(row); r.match == nil {
 			return Verdict{State: StateConflict, Cause: CauseInvalidOffset}
@@ -61,7 +67,7 @@ func (h *history) decideChecked(request *Request, row *Row) Verdict {
 		return verdict
 	}
 	for _, v := range h.versions {
-		v.isExplained = v.Offset < *request.CheckedOffset || v.RunID != 0 && v.RunID == request.File.RunId
+		v.isExplained = v.Offset < *request.CheckedOffset || request.isOwnRun(v)
 		v.file.isExplained = v.isExplained && (v == v.file.versions[0] || v.file.isExplained)
 	}
 	d := &decision{history: h, candidates: newCandidates(h, false)}
@@ -84,7 +90,7 @@ func (h *history) decideUnchecked(request *Request, row *Row) Verdict {
 	isShared := !sent.NameIsId && (sent.SharesName || sent.Copy > 0 || len(sent.Name) == 0)
 	match := h.matchRow(row, !isShared)
 	isCandidate := func(v *version) bool {
-		hasName := v.Name == row.Name || slices.ContainsFunc(sent.Aliases, func(alias []byte) bool { return string(alias) == v.Name })
+		hasName := v.Name == row.Name || row.Path != "" && v.Path == row.Path || slices.ContainsFunc(sent.Aliases, func(alias []byte) bool { return string(alias) == v.Name })
 		return hasName && (row.ID == "" || v.file.id == "" || v.file.id == row.ID)
 	}
 	if len(row.Digest) == 0 {
