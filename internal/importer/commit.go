@@ -17,6 +17,8 @@ type Request struct {
 	// CheckedOffset is the offset below which Decide has ruled out every record for this file.
 	// It is nil if the client cannot explain records, as an earlier importer or a plain HTTP client.
 	CheckedOffset *uint64
+	// HasUncheckedDigest is set if Decide had no digest for this file. CheckedOffset then covers only its name and path.
+	HasUncheckedDigest bool
 }
 
 // MakeRow returns the row that the request stands for.
@@ -33,8 +35,8 @@ func (r *Request) isOwnRun(v *version) bool { return v.RunID != 0 && v.RunID == 
 // DecideCommit returns the leader's verdict. For StateSave with a Record, the leader stores Verdict.OriginalOffset; otherwise it stores none.
 //
 // records must include what Decide needs for steps 1 to 3, and the record at CorrectsOffset. With CheckedOffset, step 4 needs those
-// with the file's digest, name or path that are at or after it and have another run ID. Without, it needs those with the digest
-// and the name or an alias, and the latest one of the name.
+// with the file's digest, name or path that are at or after it and have another run ID; with HasUncheckedDigest, also the earlier ones with the digest.
+// Without CheckedOffset, it needs those with the digest and the path, the name or an alias, and the latest one of the name.
 func DecideCommit(request Request, records []Record) Verdict {
 	h, row := newHistory(request.JobID, records), request.MakeRow()
 	row.Digest = h.findDigest(&row)
@@ -67,8 +69,9 @@ func (h *history) decideChecked(request *Request, row *Row) Verdict {
 		return verdict
 	}
 	for _, v := range h.versions {
-		v.isExplained = v.Offset < *request.CheckedOffset || request.isOwnRun(v)
-		v.file.isExplained = v.isExplained && (v == v.file.versions[0] || v.file.isExplained)
+		isChecked := v.Offset < *request.CheckedOffset
+		v.isExplained = isChecked && !request.HasUncheckedDigest || request.isOwnRun(v)
+		v.file.isExplained = (isChecked || request.isOwnRun(v)) && (v == v.file.versions[0] || v.file.isExplained)
 	}
 	d := &decision{history: h, candidates: newCandidates(h, false)}
 	verdict := d.checkDoubt(r)

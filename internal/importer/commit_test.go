@@ -35,6 +35,16 @@ func TestCommitAfterConcurrentRun(t *testing.T) {
 	}
 }
 
+func TestCommitWithUncheckedDigest(t *testing.T) {
+	log := &testLog{jobID: "job"}
+	runScript(t, log, "/a/p=A")
+	for content, expected := range map[string]string{"A": "ambiguous:unchecked@0", "B": "save"} {
+		request := log.makeRequest(makeRow("/b/p", content), Verdict{}, 1, 99)
+		request.HasUncheckedDigest = true
+		require.Equal(t, expected, formatVerdicts(DecideCommit(request, log.records)))
+	}
+}
+
 func TestCommitRefusesCorrectionOfLostRecord(t *testing.T) {
 	log := &testLog{jobID: "job"}
 	request := log.makeRequest(makeRow("/a/p", "B"), Verdict{Record: &Record{Offset: 3}}, 4, 99)

@@ -120,11 +120,9 @@ func (w *world) planRun(files []*logicalFile, rows []Row, savedOffsets []OffsetR
 	w.runCount++
 	run := make([]*step, len(rows))
 	for index, file := range files {
-		checkedOffset := uint64(len(w.records))
-		if list.Rows[index].Digest == nil {
-			checkedOffset = 0
-		}
-		run[index] = &step{file, *file, rows[index], verdicts[index], w.makeRequest(rows[index], verdicts[index], checkedOffset, w.runCount), run}
+		request := w.makeRequest(rows[index], verdicts[index], uint64(len(w.records)), w.runCount)
+		request.HasUncheckedDigest = list.Rows[index].Digest == nil
+		run[index] = &step{file, *file, rows[index], verdicts[index], request, run}
 	}
 	w.addTrace("check %d %v, omitted %v", w.runCount, run, savedOffsets)
 	return run

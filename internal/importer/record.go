@@ -46,13 +46,6 @@ func ReadRecord(offset uint64, digest []byte, file *api.ImportFile) Record {
 	return record
 }
 
-// ReadImportRecord interprets a record of a CheckImport response. One of cluster version 1 has SharesName.
-func ReadImportRecord(stored *api.ImportRecord) Record {
-	record := ReadRecord(stored.Result.GetOffset(), stored.Digest, stored.File)
-	record.ID = cmp.Or(record.ID, string(stored.AddedId))
-	return record
-}
-
 func isKeyOnly(file *api.ImportFile) bool {
 	return len(file.Source) == 0 && !file.NameIsId && (file.SharesName || file.Copy > 0 || len(file.Name) == 0)
 }
