@@ -310,12 +310,14 @@ type AppendOptions struct {
 	RefuseIfRestored bool `protobuf:"varint,14,opt,name=refuse_if_restored,json=refuseIfRestored,proto3" json:"refuse_if_restored,omitempty"`
 	// With import_file: the importer has applied the whole rule to this file and to all
 	// records below this offset. It is the lowest status.next_offset of the CheckImport responses
-	// that the verdict rests on, or 0 if the file's digest was not looked up. The append is refused
+	// that the verdict rests on. The append is refused
 	// with CODE_KEY_CONFLICT if a later record of another run_id raises doubt; check the file again then.
 	// It needs cluster version 5, so that no earlier leader, which would ignore it, can be elected.
 	CheckedOffset *uint64 `protobuf:"varint,15,opt,name=checked_offset,json=checkedOffset,proto3,oneof" json:"checked_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The importer has not looked up the digest, so checked_offset covers only the name and the source.
+	HasUncheckedDigest bool `protobuf:"varint,16,opt,name=has_unchecked_digest,json=hasUncheckedDigest,proto3" json:"has_unchecked_digest,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *AppendOptions) Reset() {
@@ -423,6 +425,13 @@ func (x *AppendOptions) GetCheckedOffset() uint64 {
 		return *x.CheckedOffset
 	}
 	return 0
+}
+
+func (x *AppendOptions) GetHasUncheckedDigest() bool {
+	if x != nil {
+		return x.HasUncheckedDigest
+	}
+	return false
 }
 
 // ImportFile, the job ID and the record's digest identify a file of an import.
@@ -1746,7 +1755,7 @@ type CheckImportRequest struct {
 	ReturnsRecords bool `protobuf:"varint,5,opt,name=returns_records,json=returnsRecords,proto3" json:"returns_records,omitempty"`
 	// At most 1024.
 	Lookups []*ImportLookup `protobuf:"bytes,6,rep,name=lookups,proto3" json:"lookups,omitempty"`
-	// Every record of the response is kept for another 30 days. It needs the write role.
+	// The records in `matches` are kept for another 30 days. It needs the write role.
 	RenewsRecords bool `protobuf:"varint,7,opt,name=renews_records,json=renewsRecords,proto3" json:"renews_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1839,7 +1848,7 @@ type ImportLookup struct {
 	Source []byte `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	Digest []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// 0, except in CheckImportResponse.remaining_lookups.
-	AfterSequence uint64 `protobuf:"varint,4,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	MaxSequence   uint64 `protobuf:"varint,4,opt,name=max_sequence,json=maxSequence,proto3" json:"max_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1895,9 +1904,9 @@ func (x *ImportLookup) GetDigest() []byte {
 	return nil
 }
 
-func (x *ImportLookup) GetAfterSequence() uint64 {
+func (x *ImportLookup) GetMaxSequence() uint64 {
 	if x != nil {
-		return x.AfterSequence
+		return x.MaxSequence
 	}
 	return 0
 }
@@ -1906,12 +1915,12 @@ func (x *ImportLookup) GetAfterSequence() uint64 {
 type ImportRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result *AppendResponse        `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
-	// The stored fields. original_offset is always set. A record from cluster version 1 has only a name and copy.
+	// The stored fields. A record from cluster version 1 has only name, copy and shares_name.
 	File   *ImportFile `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	Digest []byte      `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The time of the append.
 	TimeUnixMs int64 `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
-	// The ID that the file got after it was saved without one, if any.
+	// Set if this describes the ID that the file got after it was saved without one. The offset then has a second record.
 	AddedId []byte `protobuf:"bytes,5,opt,name=added_id,json=addedId,proto3" json:"added_id,omitempty"`
 	// Only in ImportCheck.matches: the record was saved with other metadata or another snapshot mark than the query's.
 	HasOtherMetadata bool `protobuf:"varint,6,opt,name=has_other_metadata,json=hasOtherMetadata,proto3" json:"has_other_metadata,omitempty"`
@@ -4711,7 +4720,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\x12+\n" +
 	"\x11previous_sequence\x18\x04 \x01(\x04R\x10previousSequence\x12\x1d\n" +
 	"\n" +
-	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\xdb\x04\n" +
+	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\x8d\x05\n" +
 	"\rAppendOptions\x120\n" +
 	"\bproducer\x18\x01 \x01(\v2\x14.sidelog.v1.ProducerR\bproducer\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12,\n" +
@@ -4725,7 +4734,8 @@ const file_api_log_proto_rawDesc = "" +
 	"\x06stream\x18\f \x01(\v2\x1a.sidelog.v1.StreamPositionR\x06stream\x126\n" +
 	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01\x12,\n" +
 	"\x12refuse_if_restored\x18\x0e \x01(\bR\x10refuseIfRestored\x12*\n" +
-	"\x0echecked_offset\x18\x0f \x01(\x04H\x03R\rcheckedOffset\x88\x01\x01B\x12\n" +
+	"\x0echecked_offset\x18\x0f \x01(\x04H\x03R\rcheckedOffset\x88\x01\x01\x120\n" +
+	"\x14has_unchecked_digest\x18\x10 \x01(\bR\x12hasUncheckedDigestB\x12\n" +
 	"\x10_expected_offsetB\x19\n" +
 	"\x17_snapshot_covers_beforeB\x18\n" +
 	"\x16_restored_time_unix_msB\x11\n" +
@@ -4841,12 +4851,12 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05files\x18\x04 \x03(\v2\x17.sidelog.v1.ImportQueryR\x05files\x12'\n" +
 	"\x0freturns_records\x18\x05 \x01(\bR\x0ereturnsRecords\x122\n" +
 	"\alookups\x18\x06 \x03(\v2\x18.sidelog.v1.ImportLookupR\alookups\x12%\n" +
-	"\x0erenews_records\x18\a \x01(\bR\rrenewsRecords\"y\n" +
+	"\x0erenews_records\x18\a \x01(\bR\rrenewsRecords\"u\n" +
 	"\fImportLookup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\fR\x06source\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\x12%\n" +
-	"\x0eafter_sequence\x18\x04 \x01(\x04R\rafterSequence\"\xf1\x01\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
+	"\fmax_sequence\x18\x04 \x01(\x04R\vmaxSequence\"\xf1\x01\n" +
 	"\fImportRecord\x122\n" +
 	"\x06result\x18\x01 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x12*\n" +
 	"\x04file\x18\x02 \x01(\v2\x16.sidelog.v1.ImportFileR\x04file\x12\x16\n" +

@@ -85,6 +85,7 @@ func (m *AppendOptions) CloneVT() *AppendOptions {
 	r.ImportFile = m.ImportFile.CloneVT()
 	r.Stream = m.Stream.CloneVT()
 	r.RefuseIfRestored = m.RefuseIfRestored
+	r.HasUncheckedDigest = m.HasUncheckedDigest
 	if rhs := m.ExpectedOffset; rhs != nil {
 		tmpVal := *rhs
 		r.ExpectedOffset = &tmpVal
@@ -657,7 +658,7 @@ func (m *ImportLookup) CloneVT() *ImportLookup {
 		return (*ImportLookup)(nil)
 	}
 	r := new(ImportLookup)
-	r.AfterSequence = m.AfterSequence
+	r.MaxSequence = m.MaxSequence
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1743,6 +1744,9 @@ func (this *AppendOptions) EqualVT(that *AppendOptions) bool {
 	if p, q := this.CheckedOffset, that.CheckedOffset; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.HasUncheckedDigest != that.HasUncheckedDigest {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2530,7 +2534,7 @@ func (this *ImportLookup) EqualVT(that *ImportLookup) bool {
 	if string(this.Digest) != string(that.Digest) {
 		return false
 	}
-	if this.AfterSequence != that.AfterSequence {
+	if this.MaxSequence != that.MaxSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4130,6 +4134,18 @@ func (m *AppendOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUncheckedDigest {
+		i--
+		if m.HasUncheckedDigest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.CheckedOffset != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CheckedOffset))
 		i--
@@ -5513,8 +5529,8 @@ func (m *ImportLookup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AfterSequence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterSequence))
+	if m.MaxSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxSequence))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -8161,6 +8177,9 @@ func (m *AppendOptions) SizeVT() (n int) {
 	if m.CheckedOffset != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CheckedOffset))
 	}
+	if m.HasUncheckedDigest {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8713,8 +8732,8 @@ func (m *ImportLookup) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.AfterSequence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterSequence))
+	if m.MaxSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10377,6 +10396,26 @@ func (m *AppendOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CheckedOffset = &v
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedDigest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedDigest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13440,9 +13479,9 @@ func (m *ImportLookup) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterSequence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSequence", wireType)
 			}
-			m.AfterSequence = 0
+			m.MaxSequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13452,7 +13491,7 @@ func (m *ImportLookup) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AfterSequence |= uint64(b&0x7F) << shift
+				m.MaxSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20401,6 +20440,26 @@ func (m *AppendOptions) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CheckedOffset = &v
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedDigest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedDigest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23432,9 +23491,9 @@ func (m *ImportLookup) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterSequence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxSequence", wireType)
 			}
-			m.AfterSequence = 0
+			m.MaxSequence = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -23444,7 +23503,7 @@ func (m *ImportLookup) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AfterSequence |= uint64(b&0x7F) << shift
+				m.MaxSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
