@@ -145,10 +145,14 @@ func (c *chunkSource) openFile() error {
 			return err
 		}
 		file, err := s.fs.Open(s.getPath(c.name))
-		if err == nil {
-			c.file = newDataFile(file, c.isCached)
+		if err != nil {
+			return err
 		}
-		return err
+		if c.class == scheduler.ClassScrub {
+			disk.EvictPages(file, 0, 0) // The file system may refuse or ignore O_DIRECT.
+		}
+		c.file = newDataFile(file, c.isCached)
+		return nil
 	})
 }
 
