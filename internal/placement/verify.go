@@ -22,11 +22,12 @@ import (
 )
 
 const (
-	// A group that changes during its check is checked again, after a delay that doubles.
-	verifyAttempts   = 6
-	verifyRetryDelay = 100 * time.Millisecond
-	rangesPerCall    = 256
-	maxVerifyErrors  = 100
+	// A group that changes during its check is checked again, up to verifyAttempts times in one configuration.
+	verifyAttempts      = 6
+	minVerifyRetryDelay = 100 * time.Millisecond
+	maxVerifyRetryDelay = 1600 * time.Millisecond
+	rangesPerCall       = 256
+	maxVerifyErrors     = 100
 )
 
 // Verify checks every replica and compares it with its peers. The meta group is
@@ -46,15 +47,18 @@ type verification struct {
 	*leader
 	prefix    string
 	addresses map[uint64]string // of all stores, for messages
-	reachable map[uint64]string // the stores that have answered every call so far
-	// isFormer marks the decommissioned and lost stores, which need not answer.
-	isFormer map[uint64]bool
+	reachable map[uint64]string // the stores that have failed no call so far
+	// isRequired marks the stores that are neither decommissioned nor lost, and so must answer.
+	isRequired    map[uint64]bool
+	storeFailures map[uint64]error
 	// pending holds the groups without a verdict.
 	pending  map[uint64]*groupCheck
 	response *api.VerifyResponse
 	// checkedIDs holds the groups with a verdict, and failures the errors by group ID.
 	checkedIDs map[uint64]bool
 	failures   map[uint64]*metapb.VerificationFailure
+	// configIndexes holds the index of the latest configuration in which each group was checked.
+	configIndexes map[uint64]uint64
 }
 
 // maxPrefixBytes exceeds the length of any group name.
@@ -66,8 +70,8 @@ const nodeSubject = 0
 func newVerification(l *leader, prefix string) *verification {
 	return &verification{
 		leader: l, prefix: prefix, response: &api.VerifyResponse{},
-		addresses: map[uint64]string{}, reachable: map[uint64]string{}, isFormer: map[uint64]bool{},
-		checkedIDs: map[uint64]bool{}, failures: map[uint64]*metapb.VerificationFailure{},
+		addresses: map[uint64]string{}, storeFailures: map[uint64]error{},
+		checkedIDs: map[uint64]bool{}, failures: map[uint64]*metapb.VerificationFailure{}, configIndexes: map[uint64]uint64{},
 	}
 }
 
@@ -77,7 +81,11 @@ type groupCheck struct {
 	config    *pb.Descriptor // nil if the group should not exist
 	replicas  map[uint64]*pb.ReplicaSummary
 	results   map[uint64]*metapb.CheckResult // by store
-	hasCommon bool                           // the members have applied entries in common
+	hasCommon bool                           // the voters have applied entries in common
+	// attemptCount includes the earlier attempts in the same configuration.
+	attemptCount int
+	// isOutdated means that the group was reconfigured or deleted during the attempt.
+	isOutdated bool
 }
 
 func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.VerifyResponse, error) {
@@ -91,31 +99,26 @@ func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.V
 		run.PriorRunCount = c.GetVerificationRunCount()
 		groups, _ := l.service.catalog.ListGroups(request.Prefix, "", 1)
 		hasGroup = hasGroup || len(groups) > 0
-		for _, node := range c.GetStatus().Nodes {
-			v.addresses[node.StoreId], v.isFormer[node.StoreId] = node.Address, !overview.IsMember(node)
-			if node.Live || overview.IsMember(node) {
-				v.reachable[node.StoreId] = node.Address
-			}
-		}
 	})
 	if !hasGroup {
 		return nil, api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "no group name has the prefix %.200q, so nothing was verified", request.Prefix)
 	}
-	for attempt := range verifyAttempts {
+	for delay := minVerifyRetryDelay; ; delay = min(2*delay, maxVerifyRetryDelay) {
 		v.listReplicas(ctx)
 		v.checkReplicas(ctx)
 		for _, groupID := range slices.Sorted(maps.Keys(v.pending)) {
-			if check := v.pending[groupID]; attempt == verifyAttempts-1 || !v.isInconclusive(check) {
+			if check := v.pending[groupID]; (check.attemptCount >= verifyAttempts && !check.isOutdated) || !v.isInconclusive(check) {
 				v.recordGroup(groupID, check)
 				delete(v.pending, groupID)
 			}
 		}
-		if len(v.pending) == 0 || !wakeup.Sleep(ctx, verifyRetryDelay<<attempt) {
+		if len(v.pending) == 0 || !wakeup.Sleep(ctx, delay) {
 			break
 		}
 	}
 	v.checkHealth(ctx)
 	v.findOrphans(ctx)
+	v.recordStoreErrors()
 	if ctx.Err() != nil {
 		return nil, ctx.Err() // The errors of a cancelled call say nothing about the cluster.
 	}
@@ -128,46 +131,70 @@ func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.V
 	})
 }
 
-// checkHealth fails the groups whose replicas agree in what they hold, but that are not healthy (I12).
-func (v *verification) checkHealth(ctx context.Context) {
-	query := healthQuery{addresses: v.reachable, prefix: v.prefix, isFinal: health.Verdict.IsHealthy}
-	for _, groupID := range slices.Sorted(maps.Keys(v.checkedIDs)) {
-		if v.failures[groupID] == nil {
-			query.groupIDs = append(query.groupIDs, groupID)
+// refreshStores precedes every step, because nodes join and leave during a verification. It needs the lock.
+func (v *verification) refreshStores(c *control.Controller) {
+	v.reachable, v.isRequired = map[uint64]string{}, map[uint64]bool{}
+	for _, node := range c.GetStatus().Nodes {
+		v.addresses[node.StoreId], v.isRequired[node.StoreId] = node.Address, overview.IsMember(node)
+		if (node.Live || overview.IsMember(node)) && v.storeFailures[node.StoreId] == nil {
+			v.reachable[node.StoreId] = node.Address
 		}
 	}
-	verdicts := v.queryHealth(ctx, query)
-	for _, groupID := range query.groupIDs {
-		if verdict, exists := verdicts[groupID]; exists && !verdict.IsHealthy() {
-			v.response.LaggingReplicaCount += uint64(len(verdict.Problems))
-			v.recordError(groupID, "group %q is not healthy: %s", verdict.Config.Name, verdict.Describe(func(storeID uint64) string { return v.addresses[storeID] }))
-		}
+}
+
+// checkHealth fails the groups whose replicas agree in what they hold, but that are not healthy (I12).
+// It asks again for a group that was reconfigured, since a new voter may be on a store that it has not asked.
+func (v *verification) checkHealth(ctx context.Context) {
+	groupIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(v.checkedIDs)), func(groupID uint64) bool { return v.failures[groupID] != nil })
+	for len(groupIDs) > 0 && ctx.Err() == nil {
+		v.inspect(v.refreshStores)
+		verdicts := v.queryHealth(ctx, healthQuery{groupIDs: groupIDs, addresses: v.reachable, prefix: v.prefix, isFinal: health.Verdict.IsHealthy})
+		groupIDs = slices.DeleteFunc(groupIDs, func(groupID uint64) (hasVerdict bool) {
+			switch verdict, exists := verdicts[groupID]; {
+			case !exists || verdict.IsHealthy():
+			case verdict.Config.Index > v.configIndexes[groupID]:
+				v.configIndexes[groupID] = verdict.Config.Index
+				return false
+			default:
+				v.response.LaggingReplicaCount += uint64(len(verdict.Problems))
+				v.recordError(groupID, "group %q is not healthy: %s", verdict.Config.Name, verdict.Describe(func(storeID uint64) string { return v.addresses[storeID] }))
+			}
+			return true
+		})
 	}
 }
 
 // listReplicas starts an attempt on each pending group, or at first on all groups.
 func (v *verification) listReplicas(ctx context.Context) {
+	v.inspect(v.refreshStores)
 	inventory := v.service.takeInventory(ctx, v.reachable, v.prefix)
 	v.recordFailures(inventory.failures)
 	// The configurations are read second, so every listed group is in them unless it was deleted.
 	var configs map[uint64]*pb.Descriptor
-	v.inspect(func(c *control.Controller) { configs = c.ListConfigs() })
+	v.inspect(func(c *control.Controller) {
+		configs = c.ListConfigs()
+		v.refreshStores(c)
+	})
 	maps.DeleteFunc(configs, func(_ uint64, config *pb.Descriptor) bool { return !pb.HasNamePrefix(config.Name, v.prefix) })
 	groupIDs := slices.Collect(maps.Keys(v.pending))
 	if v.pending == nil {
 		groupIDs = slices.AppendSeq(slices.Collect(maps.Keys(configs)), maps.Keys(inventory.replicas))
 	}
+	previousChecks := v.pending
 	v.pending = map[uint64]*groupCheck{}
 	for _, groupID := range groupIDs {
 		config := configs[groupID]
-		check := &groupCheck{name: config.GetName(), config: config, replicas: inventory.replicas[groupID], results: map[uint64]*metapb.CheckResult{}}
+		check := &groupCheck{name: config.GetName(), config: config, replicas: inventory.replicas[groupID], results: map[uint64]*metapb.CheckResult{}, attemptCount: 1}
 		for _, replica := range check.replicas {
 			check.name = replica.Group.Name
 			if config != nil && replica.Group.Index > check.config.Index {
 				check.config = replica.Group
 			}
 		}
-		v.pending[groupID] = check
+		if previous := previousChecks[groupID]; previous != nil && !previous.isOutdated && check.config.GetIndex() == v.configIndexes[groupID] {
+			check.attemptCount += previous.attemptCount
+		}
+		v.pending[groupID], v.configIndexes[groupID] = check, check.config.GetIndex()
 	}
 }
 
@@ -187,7 +214,7 @@ func (g *groupCheck) isComparable(result *pb.ReplicaCheck) bool {
 	return result.HasLogChecksum
 }
 
-// checkReplicas has each member recount, and hash the entries that all members have.
+// checkReplicas has each member recount, and hash the entries that all voters have.
 func (v *verification) checkReplicas(ctx context.Context) {
 	ranges := map[uint64][]*metapb.IndexRange{}
 	// In the same order on all stores, a group's members are checked at about the same time.
@@ -195,9 +222,12 @@ func (v *verification) checkReplicas(ctx context.Context) {
 		check := v.pending[groupID]
 		common := &metapb.IndexRange{GroupId: groupID, ThroughIndex: math.MaxUint64}
 		for storeID, replica := range check.replicas {
-			if check.isMember(storeID) {
+			if !check.isMember(storeID) {
+				continue
+			}
+			ranges[storeID] = append(ranges[storeID], common)
+			if !check.config.FindStore(storeID).Learner {
 				common.FromIndex, common.ThroughIndex = max(common.FromIndex, replica.FirstIndex), min(common.ThroughIndex, replica.AppliedIndex)
-				ranges[storeID] = append(ranges[storeID], common)
 			}
 		}
 		check.hasCommon = common.FromIndex <= common.ThroughIndex
@@ -217,6 +247,12 @@ func (v *verification) checkReplicas(ctx context.Context) {
 		}
 		return nil
 	}))
+	v.inspect(func(c *control.Controller) {
+		for groupID, check := range v.pending {
+			config := c.GetConfig(groupID)
+			check.isOutdated = check.config != nil && (config == nil || config.Index > check.config.Index)
+		}
+	})
 }
 
 // isInconclusive reports whether a truncation, creation, move or deletion may
@@ -233,10 +269,18 @@ func (v *verification) isInconclusive(check *groupCheck) bool {
 		}
 	}
 	return slices.ContainsFunc(check.config.GetMembers(), func(member *pb.Member) bool {
-		result := check.results[member.StoreId].GetCheck()
+		result := check.results[member.StoreId]
+		if result.GetCheck() != nil {
+			return !member.Learner && check.hasCommon && !check.isComparable(result.Check)
+		}
 		_, isReachable := v.reachable[member.StoreId]
-		return isReachable && (result == nil || (check.hasCommon && !check.isComparable(result)))
+		return (isReachable || check.isOutdated) && !mayLackReplica(member, result.GetError())
 	})
+}
+
+// mayLackReplica reports whether member is a learner that awaits its snapshot or its removal. failure is the error of its check.
+func mayLackReplica(member *pb.Member, failure *api.Error) bool {
+	return member.Learner && (failure == nil || failure.Code == api.Code_CODE_REPLICA_NOT_FOUND)
 }
 
 func (v *verification) recordGroup(groupID uint64, check *groupCheck) {
@@ -269,8 +313,8 @@ func (v *verification) recordGroup(groupID uint64, check *groupCheck) {
 }
 
 func (v *verification) recordUnchecked(groupID uint64, check *groupCheck, member *pb.Member, failure *api.Error) {
-	if member.Learner && failure == nil {
-		return // it has not received its snapshot yet
+	if mayLackReplica(member, failure) {
+		return
 	}
 	v.response.UnreachableReplicaCount++
 	if _, isReachable := v.reachable[member.StoreId]; !isReachable {
@@ -300,6 +344,7 @@ func (v *verification) recordReplica(groupID uint64, subject string, check *pb.R
 }
 
 func (v *verification) findOrphans(ctx context.Context) {
+	v.inspect(v.refreshStores)
 	var mu sync.Mutex
 	v.recordFailures(v.service.callStores(v.reachable, func(storeID uint64, peer metapb.PeerClient) error {
 		orphans, err := peer.FindOrphans(ctx, v.service.buildRecipient(storeID))
@@ -316,10 +361,21 @@ func (v *verification) findOrphans(ctx context.Context) {
 func (v *verification) recordFailures(failures map[uint64]error) {
 	for storeID, err := range failures {
 		delete(v.reachable, storeID)
-		if !v.isFormer[storeID] {
+		v.storeFailures[storeID] = err
+	}
+}
+
+// recordStoreErrors reports the failed stores that are still required. Their errors come first, since they explain the others.
+func (v *verification) recordStoreErrors() {
+	v.inspect(v.refreshStores)
+	otherErrors := v.response.Errors
+	v.response.Errors = nil
+	for storeID, err := range v.storeFailures {
+		if v.isRequired[storeID] {
 			v.recordError(nodeSubject, "node %s cannot be checked: %v", v.addresses[storeID], err)
 		}
 	}
+	v.response.Errors = append(v.response.Errors, otherErrors[:min(len(otherErrors), maxVerifyErrors-len(v.response.Errors))]...)
 }
 
 func (v *verification) recordError(groupID uint64, format string, args ...any) {

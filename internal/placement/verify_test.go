@@ -31,6 +31,17 @@ func TestVerdictOnGroup(t *testing.T) {
 			&api.VerifyResponse{GroupCount: 1, ReplicaCount: 2, UnreachableReplicaCount: 1, ErrorCount: 1}},
 		"removed replica": {func(g *groupCheck) { g.replicas[4] = &pb.ReplicaSummary{ReplicaId: 9} }, true,
 			&api.VerifyResponse{GroupCount: 1, ReplicaCount: 3, ErrorCount: 1}},
+		"learner without a replica": {func(g *groupCheck) {
+			g.config.Members[2].Learner, g.results[3] = true, &metapb.CheckResult{Error: api.Refusedf(api.Code_CODE_REPLICA_NOT_FOUND, "removed")}
+		}, false, &api.VerifyResponse{GroupCount: 1, ReplicaCount: 2}},
+		"divergent beside a lagging learner": {func(g *groupCheck) {
+			g.config.Members[2].Learner, g.results[3].Check = true, &pb.ReplicaCheck{}
+			g.results[2].Check.LogChecksum++
+		}, false, &api.VerifyResponse{GroupCount: 1, ReplicaCount: 3, DivergentGroupCount: 1, ErrorCount: 1}},
+		"unreachable voter": {func(g *groupCheck) { g.config.Members[2].StoreId = 5; delete(g.replicas, 3) }, false,
+			&api.VerifyResponse{GroupCount: 1, ReplicaCount: 2, UnreachableReplicaCount: 1, ErrorCount: 1}},
+		"unreachable voter of an outdated configuration": {func(g *groupCheck) { g.config.Members[2].StoreId, g.isOutdated = 5, true; delete(g.replicas, 3) }, true,
+			&api.VerifyResponse{GroupCount: 1, ReplicaCount: 2, UnreachableReplicaCount: 1, ErrorCount: 1}},
 		"deleted group": {func(g *groupCheck) { g.config = nil }, true, &api.VerifyResponse{ErrorCount: 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
