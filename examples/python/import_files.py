@@ -43,8 +43,11 @@ def import_file(group: Group, job_id: str, path: Path, allows_open: bool) -> Non
     name = quote(os.fsencode(path.name))
     with tempfile.TemporaryFile() as file:
         copy_complete_file(path, file, allows_open)
+        # `sidelog import` sends the same identity, so either program continues a job of the other.
         headers = {
-            "Idempotency-Key": f"{quote(job_id, safe='')}/{name}",
+            "Sidelog-Job-Id": quote(job_id),
+            "Sidelog-Import-Name": name,
+            "Sidelog-Import-Source": quote(os.fsencode(path.parent.resolve() / path.name)),
             "Sidelog-Metadata": name,
             "Content-Length": str(file.tell()),
         }
@@ -55,7 +58,7 @@ def import_file(group: Group, job_id: str, path: Path, allows_open: bool) -> Non
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--addr", default="127.0.0.1:7400", help="HOST:PORT,...")
-    parser.add_argument("--job-id", required=True, help="identifies a file, together with its base name")
+    parser.add_argument("--job-id", required=True, help="names this import; another ID imports the same files again")
     parser.add_argument("--allow-open", action="store_true", help="accept a file that a process has open for writing")
     parser.add_argument("group")
     parser.add_argument("paths", nargs="+", type=Path)

@@ -151,6 +151,30 @@ func TestEveryRecordArrivesOnceThroughNodeFailures(t *testing.T) {
 	}
 }
 
+func TestImporterSharesItsJobWithSidelogImport(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		devtest.SkipUnlessCI(t, "python3 is not installed")
+	}
+	const jobID = "night é/1%"
+	cluster, directory := devtest.StartCluster(t, devcluster.Config{}), t.TempDir()
+	for path, content := range map[string]string{"night/é 1": "A", "night/sub/2": "B", "moved/é 1": "A"} {
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, path)), 0o755))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, path), []byte(content), 0o644))
+	}
+	require.NoError(t, os.Symlink("night/sub", filepath.Join(directory, "link")))
+	startImporter := func(path string) *script {
+		return startScript(t.Context(), t, "import_files.py", cluster.Addresses(), "--job-id", jobID, "files", directory+path)
+	}
+	require.Equal(t, "0 saved %C3%A9%201", startImporter("/link/../é 1").readLine())
+	command := exec.Command(devtest.GetBinary(t), "import", "--addr", cluster.Addresses()[0], "--job-id", jobID, "--settle-time", "0", "files", directory+"/night")
+	command.Stderr = t.Output()
+	output, err := command.Output()
+	require.NoError(t, err)
+	require.Regexp(t, `(?m)^0\s+files\s+duplicate\s`, string(output))
+	require.Equal(t, "1 duplicate 2", startImporter("/link/2").readLine())
+	require.EqualError(t, startImporter("/moved/é 1").Wait(), "exit status 1")
+}
+
 // syncTraceProgram runs consume.py with a mock group, and prints whether the parent of the output directory is synced at each cursor write.
 const syncTraceProgram = `
 import os, sys
