@@ -11,11 +11,12 @@ import (
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
-// The commits that released cluster versions 1, 2 and 3.
+// The commits that released cluster versions 1 to 4.
 const (
 	FirstRelease  = "99022a9"
 	SecondRelease = "e5d310c"
 	ThirdRelease  = "9e0eb49"
+	FourthRelease = "a8ff57eb"
 )
 
 // BuildRelease builds the sidelog binary of a commit from the repository's history.
