@@ -31,4 +31,13 @@ and it has only its random 64-bit ID. Any function from those to the generations
 
 **Tests.** `sidelog.TestMetaRecoveriesThatCannotReachEachOtherGetDifferentGenerations` and `placement.TestRepeatedMetaRecoveriesThatKnowTheSameStoresGetDifferentGenerations`.
 `placement.TestMetaRecoveriesWithOneGenerationKeepTheirGroupsWhenTheyMeet` forces equal generations.
-Expected to fail: `placement.TestMetaRecoveriesThatKnowDifferentStoresGetDifferentGenerations`.
+
+## Third fix: the nonce also separates the group IDs
+
+The rejection of a random first ID was wrong. A catalog does take the lower IDs of its own generation for deleted groups, but the nonce keeps the nodes with such IDs away from it.
+After a further recovery both ranges are inherited, and an inherited ID that the catalog lacks proves nothing. The ID divided by 10¹² is still the generation.
+
+Group IDs now start at the nonce times 10⁷, like the meta replica IDs. New nonces are at most 50,000, which leaves each recovery 5 × 10¹¹ IDs. Equal IDs need equal generations, 1 in 1,100,
+and equal nonces, 1 in 50,000: about 2 × 10⁻⁸, for sides that issue under 10⁷ IDs each. No scheme reaches zero, by the argument above.
+
+**Tests.** `placement.TestMetaRecoveriesThatKnowDifferentStoresIssueDifferentGroupIDs`. `placement.TestMetaRecoveriesWithOneGenerationKeepTheirGroupsWhenTheyMeet` now joins the two sides by a further recovery.

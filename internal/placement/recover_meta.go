@@ -205,6 +205,10 @@ func (v survey) checkPeersKnown() error {
 		"send the command to an earlier member that has kept its store, or else to one that has lost it, restarted with a --join that names all running nodes, at least two, and no others", len(v.nodes))
 }
 
+func (v survey) chooseRecoveryID(latestGeneration uint64, getRandom func(limit uint64) uint64) metaRecoveryID {
+	return metaRecoveryID{generation: v.chooseGeneration(latestGeneration, getRandom), nonce: 1 + getRandom(maxNewNonce)}
+}
+
 // chooseGeneration returns a generation above latest that a recovery on other stores is unlikely to choose. If both know the same stores,
 // the remainders differ, because they are the indexes of the first reachable ones. Otherwise only the random quotient separates them.
 func (v survey) chooseGeneration(latest uint64, getRandom func(limit uint64) uint64) uint64 {
@@ -235,7 +239,7 @@ func (s *Service) startGeneration(ctx context.Context, surveyed survey, formerGr
 	for _, config := range formerGroups {
 		generation = max(generation, catalog.GetGeneration(config.GroupId))
 	}
-	id := metaRecoveryID{generation: surveyed.chooseGeneration(generation, rand.Uint64N), nonce: 1 + rand.Uint64N(nonceCount-1)}
+	id := surveyed.chooseRecoveryID(generation, rand.Uint64N)
 	addresses, reachable := map[uint64]string{}, map[uint64]string{}
 	for _, node := range nodes {
 		maps.Copy(addresses, node.KnownAddresses)

@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // newSurvey returns the survey of a store that reaches only itself.
@@ -46,18 +47,24 @@ func TestGroupIDsStayExactInAFloatAfterManyMetaRecoveries(t *testing.T) {
 	require.EqualValues(t, 10_001, newSurvey(1, 1, 2, 3).chooseGeneration(10_000, rand.Uint64N))
 }
 
-func TestMetaRecoveriesThatKnowDifferentStoresGetDifferentGenerations(t *testing.T) {
+func TestMetaRecoveriesThatKnowDifferentStoresIssueDifferentGroupIDs(t *testing.T) {
 	const trialCount = 20_000
 	// Store 1 has joined after the last report of store 3.
 	first, second, random := newSurvey(2, 1, 2, 3, 4), newSurvey(3, 2, 3, 4), rand.New(rand.NewPCG(1, 2))
-	var violation error
+	getFirstGroupID := func(id metaRecoveryID) uint64 {
+		groupID := control.New(catalog.New(), id.newMetaDescriptor(1), time.Hour, time.Time{}).GetNextGroupID()
+		require.Equal(t, id.generation, catalog.GetGeneration(groupID+catalog.GenerationStride/2-1))
+		require.Equal(t, id.generation, catalog.GetGeneration(groupID))
+		return groupID
+	}
 	collisionCount := 0
 	for range trialCount {
-		if generation := first.chooseGeneration(0, random.Uint64N); generation == second.chooseGeneration(0, random.Uint64N) {
-			violation = fmt.Errorf("two catalogs issue the group IDs of generation %d", generation)
+		if left, right := first.chooseRecoveryID(0, random.Uint64N), second.chooseRecoveryID(0, random.Uint64N); left.generation == right.generation {
+			leftID, rightID := getFirstGroupID(left), getFirstGroupID(right)
+			require.GreaterOrEqual(t, max(leftID, rightID)-min(leftID, rightID), uint64(catalog.NonceStride))
 			collisionCount++
 		}
 	}
+	require.Positive(t, collisionCount)
 	require.Less(t, collisionCount, trialCount/500)
-	knownbug.ExpectFailure(t, "Two meta recoveries that cannot reach each other can issue the same group IDs", violation)
 }

@@ -7,13 +7,13 @@ import (
 )
 
 const (
-	// nonceStride is the number of meta replica IDs that one recovery can issue.
-	nonceStride = 10_000_000
-	nonceCount  = catalog.GenerationStride / nonceStride
+	nonceCount = catalog.GenerationStride / catalog.NonceStride
+	// maxNewNonce leaves a recovery at least half of its generation's group IDs.
+	maxNewNonce = nonceCount / 2
 )
 
 // metaRecoveryID names one recovery of the meta group. Recoveries that cannot reach each other may choose one generation,
-// and then issue the same group IDs. Each catalog would destroy the other's replicas, so a random nonce keeps their nodes apart.
+// and each catalog would destroy the other's replicas. A random nonce keeps their nodes apart, and separates their group IDs.
 type metaRecoveryID struct {
 	generation uint64
 	// nonce is below nonceCount. It is 0 if it is unknown, or an earlier release made the recovery.
@@ -22,12 +22,12 @@ type metaRecoveryID struct {
 
 // parseMetaRecoveryID takes the ID or tombstone of a meta replica.
 func parseMetaRecoveryID(replicaID uint64) metaRecoveryID {
-	return metaRecoveryID{generation: catalog.GetGeneration(replicaID), nonce: replicaID / nonceStride % nonceCount}
+	return metaRecoveryID{generation: catalog.GetGeneration(replicaID), nonce: replicaID / catalog.NonceStride % nonceCount}
 }
 
 // getTombstone returns the ID before the recovery's first meta replica ID.
 func (id metaRecoveryID) getTombstone() uint64 {
-	return id.generation*catalog.GenerationStride + id.nonce%nonceCount*nonceStride
+	return id.generation*catalog.GenerationStride + id.nonce%nonceCount*catalog.NonceStride
 }
 
 func (id metaRecoveryID) newMetaDescriptor(storeID uint64) *pb.Descriptor {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
@@ -46,7 +47,7 @@ func TestMetaRecoveriesWithOneGenerationKeepTheirGroupsWhenTheyMeet(t *testing.T
 		sides[side], groupIDs[side] = append(sides[side], node), h.createGroups(h.connect(node), 3, names[side])[0].GroupId
 		devtest.KillNodes(t, sides[side]...)
 	}
-	require.Equal(t, groupIDs[0], groupIDs[1])
+	require.Equal(t, catalog.GetGeneration(groupIDs[0]), catalog.GetGeneration(groupIDs[1]))
 
 	// This node finds no leader of its own side.
 	returning := sides[1][0]
@@ -69,4 +70,23 @@ func TestMetaRecoveriesWithOneGenerationKeepTheirGroupsWhenTheyMeet(t *testing.T
 			require.True(t, slices.Contains(sides[side], h.FindNode(routes.Routes[0].Leader)))
 		})
 	}
+
+	// A further recovery joins the sides.
+	all := slices.Concat(sides[:]...)
+	devtest.KillNodes(t, all...)
+	devtest.StartNodes(t, all[0])
+	h.waitUntil(func(t *assert.CollectT) {
+		_, err := h.connect(all[0]).RecoverMeta(h.ctx, &api.RecoverMetaRequest{AcceptDataLoss: true})
+		require.NoError(t, err)
+	})
+	devtest.StartNodes(t, all[1:]...)
+	h.waitUntil(func(t *assert.CollectT) {
+		routes, err := h.connect(all[0]).ListGroups(h.ctx, &api.ListGroupsRequest{})
+		require.NoError(t, err)
+		require.Len(t, routes.Routes, len(names))
+		for side, route := range routes.Routes {
+			require.Equal(t, groupIDs[side], route.GroupId)
+			require.NotEmpty(t, route.Leader)
+		}
+	})
 }

@@ -8,6 +8,10 @@ import "github.com/milvale/sidelog/internal/pb"
 // issues. Every comparison of such numbers therefore prefers the later generation.
 const GenerationStride = 1_000_000_000_000
 
+// NonceStride separates the recoveries that have chosen one generation. Each has a random
+// nonce, and counts its meta replica IDs and its group IDs from nonce*NonceStride within that generation.
+const NonceStride = 10_000_000
+
 // GetGeneration returns the generation that issued a meta replica ID or a group ID.
 func GetGeneration(id uint64) uint64 { return id / GenerationStride }
 

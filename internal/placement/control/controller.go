@@ -132,6 +132,10 @@ type Controller struct {
 // deadAfter loses its replicas.
 func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.Duration, now time.Time) *Controller {
 	generationStart := catalog.GetGeneration(metaConfig.NextReplicaId) * catalog.GenerationStride
+	nextGroupID := committed.NextGroupID
+	if nextGroupID < generationStart {
+		nextGroupID = metaConfig.NextReplicaId / catalog.NonceStride * catalog.NonceStride
+	}
 	c := &Controller{
 		storeTable: storeTable{
 			timeline: &timeline{now: now, startTime: now}, deadAfter: max(deadAfter, livenessTimeout),
@@ -139,7 +143,7 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		},
 		groupTable: groupTable{
 			groups: make(map[uint64]*group, len(committed.Groups)), groupsByName: make(map[string]*group, len(committed.Groups)),
-			nextGroupID:          max(committed.NextGroupID, generationStart),
+			nextGroupID:          nextGroupID,
 			replacedInheritedIDs: map[uint64]bool{},
 			successors:           map[uint64]*group{}, reservedIDs: map[uint64]bool{}, deletedInheritedIDs: maps.Clone(committed.DeletedInheritedIDs),
 		},
