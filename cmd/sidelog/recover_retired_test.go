@@ -72,7 +72,9 @@ func checkLossOfTheOnlyCopy(t *testing.T, losesMetaGroup bool) {
 	if !losesMetaGroup {
 		sh.markLost(recipient)
 	}
-	require.Len(t, runJSONLines[api.RecoverGroupResponse](sh, "recover", "group", "g", "--accept-data-loss", "--fill-lost"), 1)
+	// A recovered catalog cannot tell from a learner's configuration that its group took no writes.
+	acceptFlag := fmt.Sprint("--accept-unverified=", losesMetaGroup)
+	require.Len(t, runJSONLines[api.RecoverGroupResponse](sh, "recover", "group", "g", "--accept-data-loss", "--fill-lost", acceptFlag), 1)
 	requireSameBytes(t, payload+"last-record", sh.run("read", "g", "--raw"))
 	waitUntil(t, "the former replicas are destroyed", func() bool { return countFormerFiles() == 0 })
 }

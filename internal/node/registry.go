@@ -15,8 +15,9 @@ type registry struct {
 	*lifecycle
 	displaced *displacedNames
 
-	mutex    sync.RWMutex
-	groupIDs map[string]uint64
+	mutex        sync.RWMutex
+	groupIDs     map[string]uint64
+	replicaCount int
 	// memberCounts counts the local replicas that have a member on each store.
 	memberCounts map[uint64]int
 }
@@ -28,11 +29,17 @@ func (r *registry) updateReplica(previous, current *pb.Descriptor) (newStores []
 	if r.groupIDs == nil {
 		r.groupIDs, r.memberCounts = map[string]uint64{}, map[uint64]int{}
 	}
+	if previous != nil {
+		if r.replicaCount--; r.groupIDs[previous.Name] == previous.GroupId {
+			delete(r.groupIDs, previous.Name)
+		}
+	}
 	if current != nil {
-		// A replica of a deleted group can outlast the creation of a new group of that name.
-		r.groupIDs[current.Name] = max(r.groupIDs[current.Name], current.GroupId)
-	} else if r.groupIDs[previous.Name] == previous.GroupId {
-		delete(r.groupIDs, previous.Name)
+		// A recovery can still fail while its copy has one member, so only the ID from the catalog reaches that copy (I11).
+		if r.replicaCount++; len(current.Members) > 1 || len(current.AncestorGroupIds) == 0 {
+			// A replica of a deleted group can outlast the creation of a new group of that name.
+			r.groupIDs[current.Name] = max(r.groupIDs[current.Name], current.GroupId)
+		}
 	}
 	for _, member := range current.GetMembers() {
 		if r.memberCounts[member.StoreId]++; r.memberCounts[member.StoreId] == 1 {
@@ -58,7 +65,7 @@ func (r *registry) listPeers() []uint64 {
 func (r *registry) CountReplicas() int {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return len(r.groupIDs)
+	return r.replicaCount
 }
 
 // groupRequest is any request that names a group.

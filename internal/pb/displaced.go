@@ -12,6 +12,8 @@ const (
 	displacedInfix = ".displaced-"
 	// maxDisplacedPrefixBytes leaves room for the infix and any ID in a valid group name.
 	maxDisplacedPrefixBytes = 96
+	// maxNumberedPrefixBytes also leaves room for the number of FormatNumberedName.
+	maxNumberedPrefixBytes = 80
 )
 
 // ReplacedTombstone is the tombstone of a group that a recovery has replaced. Like that of a deleted group, math.MaxUint64,
@@ -24,11 +26,30 @@ func (d *Descriptor) GetDisplacedName() string {
 	if ParseDisplacedName(d.GetName()) == d.GetGroupId() {
 		return d.GetName()
 	}
-	return fmt.Sprintf("%.*s%s", maxDisplacedPrefixBytes, d.GetName(), FormatDisplacedSuffix(d.GetGroupId()))
+	return fmt.Sprintf("%.*s%s", maxDisplacedPrefixBytes, d.GetName(), formatDisplacedSuffix(d.GetGroupId()))
 }
 
-// FormatDisplacedSuffix returns the end of the group's displaced name.
-func FormatDisplacedSuffix(groupID uint64) string { return fmt.Sprint(displacedInfix, groupID) }
+// GetOriginalName returns the name without the suffix of the group's displaced name.
+func (d *Descriptor) GetOriginalName() string {
+	return strings.TrimSuffix(d.Name, formatDisplacedSuffix(d.GroupId))
+}
+
+// FormatNumberedName returns a further displaced name of the group, for when the first is taken.
+func (d *Descriptor) FormatNumberedName(number uint64) string {
+	return fmt.Sprintf("%.*s%s%s", maxNumberedPrefixBytes, d.GetOriginalName(), formatDisplacedSuffix(number), formatDisplacedSuffix(d.GroupId))
+}
+
+// ListShortenedPrefixes returns the starts of the displaced names that have lost the end of prefix.
+func ListShortenedPrefixes(prefix string) (starts []string) {
+	for _, keptBytes := range []int{maxNumberedPrefixBytes, maxDisplacedPrefixBytes} {
+		if len(prefix) > keptBytes && !strings.HasPrefix(prefix[keptBytes:], displacedInfix) {
+			starts = append(starts, prefix[:keptBytes]+displacedInfix)
+		}
+	}
+	return starts
+}
+
+func formatDisplacedSuffix(groupID uint64) string { return fmt.Sprint(displacedInfix, groupID) }
 
 // ParseDisplacedName returns the group ID at the end of a displaced name, or 0.
 func ParseDisplacedName(name string) uint64 {

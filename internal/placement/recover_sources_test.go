@@ -101,3 +101,22 @@ func TestRecoveryKeepsRecordsFromTheDivergenceOffsetOnlyAsUnverified(t *testing.
 		require.Equal(t, []uint64{2, 5}, []uint64{response.UnverifiedOffsets.GetFirstOffset(), response.UnverifiedOffsets.GetNextOffset()})
 	}
 }
+
+func TestPreviewLimitsTheCopyToTheVerifiedOffsets(t *testing.T) {
+	s, addresses := startCopySource(t, copySourcePeer{response: &api.RecoverGroupResponse{NextOffset: 5}})
+	for name, test := range map[string]struct {
+		request  *api.RecoverGroupRequest
+		expected *uint64
+	}{
+		"no option":            {&api.RecoverGroupRequest{}, new(uint64(7))},
+		"higher before_offset": {&api.RecoverGroupRequest{BeforeOffset: new(uint64(9))}, new(uint64(7))},
+		"lower before_offset":  {&api.RecoverGroupRequest{BeforeOffset: new(uint64(6))}, new(uint64(6))},
+		"accept_unverified":    {&api.RecoverGroupRequest{AcceptUnverified: true}, nil},
+	} {
+		test.request.AcceptDataLoss = true
+		recovery := &metapb.RecoverReplicaRequest{Recipient: s.buildRecipient(1), SourceAddresses: addresses, Clone: &pb.CloneRequest{BeforeOffset: test.request.BeforeOffset}}
+		_, _, err := s.previewRecovery(t.Context(), test.request, recovery, 7, false)
+		require.NoError(t, err, name)
+		require.Equal(t, test.expected, recovery.Clone.BeforeOffset, name)
+	}
+}

@@ -6,7 +6,6 @@ package control
 import (
 	"slices"
 
-	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 )
 
@@ -39,20 +38,21 @@ func (t *storeTable) scheduleGroupRemoval(g *group) {
 	}
 }
 
-// listKnownHolders returns the live stores with a replica of the group, and the stores with a retired or removed replica that may replace it.
+// listKnownHolders returns the stores that may have a replica of the group, or a retired or removed one that may replace it.
+// It omits those that the operator has given up. Once the group has a successor, nothing keeps an unread directory from being wiped (I13).
 func (c *Controller) listKnownHolders(groupID uint64) []uint64 {
 	_, storeIDs := c.ListPredecessors(groupID)
-	if g := c.groups[groupID]; g != nil {
-		storeIDs = append(storeIDs, slices.DeleteFunc(g.listReplicaStores(), func(storeID uint64) bool { return !c.isLive(storeID) })...)
+	g := c.groups[groupID]
+	if g == nil {
+		return storeIDs
+	}
+	replicaStoreIDs, groupIDs := g.listReplicaStores(), append(c.ListReplacedGroupIDs(groupID), groupID)
+	for storeID, s := range c.stores {
 		// A node that continues its session does not report a removed replica again.
-		groupIDs := append(c.ListReplacedGroupIDs(groupID), groupID)
-		for storeID, s := range c.stores {
-			hasRemoval := slices.ContainsFunc(groupIDs, func(removedID uint64) bool { return s.removals[removedID] != 0 })
-			// The recovery would end the wait of such a decommissioning, after which the directory may be wiped.
-			isUnreported := s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONING && s.mayHaveUnreportedReplicas() && !g.isCreatedWithout(s)
-			if (hasRemoval || isUnreported) && (s.live || !s.isDeclaredAbsent()) {
-				storeIDs = append(storeIDs, storeID)
-			}
+		hasRemoval := slices.ContainsFunc(groupIDs, func(removedID uint64) bool { return s.removals[removedID] != 0 })
+		mayHoldReplica := hasRemoval || slices.Contains(replicaStoreIDs, storeID) || (s.mayHaveUnreportedReplicas() && !g.isCreatedWithout(s))
+		if mayHoldReplica && (s.live || !s.isDeclaredAbsent()) {
+			storeIDs = append(storeIDs, storeID)
 		}
 	}
 	return storeIDs

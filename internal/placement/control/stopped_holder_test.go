@@ -1,8 +1,6 @@
 package control
 
 import (
-	"errors"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +9,6 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // decommissionStoppedStore returns the state of store 3 after a sweep in which it is down and decommissioning.
@@ -108,9 +105,19 @@ func TestRecoveryWaitsForAStoppedFormerVoter(t *testing.T) {
 	require.Contains(t, f.ListHolders(f.GetConfig(groupID)), uint64(3))
 
 	f.restartController(groupID)
-	var violation error
-	if !slices.Contains(f.ListHolders(f.GetConfig(groupID)), 3) {
-		violation = errors.New("ListHolders omits store 3, which has a removed replica of the group")
-	}
-	knownbug.ExpectFailure(t, "After a change of the meta leader, `recover group` does not wait for a stopped former voter", violation)
+	require.Contains(t, f.ListHolders(f.GetConfig(groupID)), uint64(3))
+	f.editStore(f.stores[3], func(record *metapb.Store) { record.State = api.NodeState_NODE_STATE_LOST })
+	require.NotContains(t, f.ListHolders(f.GetConfig(groupID)), uint64(3))
+}
+
+// No report may have shown the learner's promotion, and even a learner may have more records than the surviving voter.
+func TestRecoveryWaitsForAStoppedLearner(t *testing.T) {
+	f, former := newReplacementFixture(t)
+	f.reportReplicas(4)
+	require.NotContains(t, f.ListHolders(former), uint64(4))
+	config := catalog.NewDescriptor(former.GroupId, "g", []uint64{1, 2, 3, 4})
+	config.Index, config.Members[3].Learner = config.Index+1, true
+	f.observeConfig(f.groups[former.GroupId], config)
+	f.SuspectStores([]uint64{4})
+	require.Contains(t, f.ListHolders(config), uint64(4))
 }
