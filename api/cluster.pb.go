@@ -917,8 +917,10 @@ type GroupIDHistory struct {
 	Ranges []*GroupIDRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// The deleted groups of earlier generations, in ascending order.
 	DeletedInheritedIds []uint64 `protobuf:"varint,2,rep,packed,name=deleted_inherited_ids,json=deletedInheritedIds,proto3" json:"deleted_inherited_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The groups that were deleted by force after the loss of their majority, in ascending order. A backup keeps their copies.
+	LostGroupIds  []uint64 `protobuf:"varint,3,rep,packed,name=lost_group_ids,json=lostGroupIds,proto3" json:"lost_group_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupIDHistory) Reset() {
@@ -961,6 +963,13 @@ func (x *GroupIDHistory) GetRanges() []*GroupIDRange {
 func (x *GroupIDHistory) GetDeletedInheritedIds() []uint64 {
 	if x != nil {
 		return x.DeletedInheritedIds
+	}
+	return nil
+}
+
+func (x *GroupIDHistory) GetLostGroupIds() []uint64 {
+	if x != nil {
+		return x.LostGroupIds
 	}
 	return nil
 }
@@ -2862,10 +2871,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x18include_group_id_history\x18\x01 \x01(\bR\x15includeGroupIdHistory\"W\n" +
 	"\fGroupIDRange\x12$\n" +
 	"\x0efirst_group_id\x18\x01 \x01(\x04R\ffirstGroupId\x12!\n" +
-	"\fissuer_token\x18\x02 \x01(\x06R\vissuerToken\"v\n" +
+	"\fissuer_token\x18\x02 \x01(\x06R\vissuerToken\"\x9c\x01\n" +
 	"\x0eGroupIDHistory\x120\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x18.sidelog.v1.GroupIDRangeR\x06ranges\x122\n" +
-	"\x15deleted_inherited_ids\x18\x02 \x03(\x04R\x13deletedInheritedIds\"2\n" +
+	"\x15deleted_inherited_ids\x18\x02 \x03(\x04R\x13deletedInheritedIds\x12$\n" +
+	"\x0elost_group_ids\x18\x03 \x03(\x04R\flostGroupIds\"2\n" +
 	"\x12GetOverviewRequest\x12\x1c\n" +
 	"\n" +
 	"max_age_ms\x18\x01 \x01(\rR\bmaxAgeMs\"/\n" +

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/client"
@@ -220,4 +221,33 @@ func TestBackupAcceptsGroupsThatChangedAroundARecovery(t *testing.T) {
 	sh.run("generation", "prune", directory, "--keep-last", "1")
 	sh.run("restore", directory, "deleted", "--generation", "1")
 	require.Equal(t, "saved\n", sh.run("read", "deleted"))
+}
+
+// A scheduled backup and prune can run between any two steps of the manual's procedure.
+func TestPruneKeepsTheCopyOfALostGroupThatWasDeletedForItsRestore(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startFiveNodes(t)
+	directory := t.TempDir()
+	sh.run("group", "create", "lost", "deleted")
+	sh.withInput("record").run("append", "lost")
+	sh.withInput("record").run("append", "deleted")
+	sh.run("backup", directory)
+	sh.run("group", "delete", "deleted", "--force")
+	lostNodes := findReplicaNodes(sh, cluster, "lost")[:2]
+	devtest.KillNodes(t, lostNodes...)
+	sh = sh.via(listRunningNodes(cluster)...)
+	sh.markLost(lostNodes...)
+	sh.run("group", "create", "other")
+	sh.run("group", "delete", "lost", "--force")
+
+	for range 2 {
+		_, stderr, err := sh.tryRun("backup", directory)
+		assert.Error(t, err)
+		assert.Regexp(t, "lost.*deleted after the loss of its majority.*restore it, or pass --accept-replaced", stderr)
+		assert.NotContains(t, stderr, "group deleted")
+		sh.run("generation", "prune", directory, "--keep-last", "1")
+	}
+	sh.run("restore", directory, "lost")
+	require.Equal(t, "record\n", sh.run("read", "lost"))
+	sh.run("backup", directory)
 }

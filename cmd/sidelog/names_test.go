@@ -96,9 +96,12 @@ func TestGroupWhoseNameWasTakenReturnsUnderAnotherName(t *testing.T) {
 	require.Equal(t, "former\nrenamed\n", sh.run("read", displacedName))
 	sh.waitForVerify()
 	// The nodes that report after the first one count as lost until then, so their replicas may have moved.
-	require.True(t, slices.ContainsFunc(returning, func(node *devcluster.Node) bool {
-		return getReplicaStatus(t, node.Address, displacedName).GetGroup() == displacedName
-	}))
+	holders := findReplicaNodes(sh, cluster, displacedName)
+	holders = slices.DeleteFunc(holders, func(node *devcluster.Node) bool { return !slices.Contains(returning, node) })
+	require.NotEmpty(t, holders)
+	for _, node := range holders {
+		require.Equal(t, displacedName, getReplicaStatus(t, node.Address, displacedName).GetGroup(), "node %s", node.Address)
+	}
 	backupDirectory := t.TempDir()
 	sh.run("backup", backupDirectory)
 	sh.run("restore", backupDirectory, displacedName, "--as", "copy")
@@ -106,14 +109,14 @@ func TestGroupWhoseNameWasTakenReturnsUnderAnotherName(t *testing.T) {
 
 	// The nodes remember the loss of the name without the meta group.
 	devtest.KillNodes(t, cluster.Nodes...)
-	var displacedIDs []uint64
 	for _, node := range returning {
 		devtest.StartNodes(t, node)
-		displacedIDs = append(displacedIDs, getReplicaStatus(t, node.Address, displacedName).GetGroupId())
+		if slices.Contains(holders, node) {
+			require.Equal(t, pinned.ID(), getReplicaStatus(t, node.Address, displacedName).GetGroupId(), "node %s", node.Address)
+		}
 		require.NotEqual(t, pinned.ID(), getReplicaStatus(t, node.Address, "g").GetGroupId())
 		devtest.KillNodes(t, node)
 	}
-	require.Contains(t, displacedIDs, pinned.ID())
 }
 
 func TestReturningMajorityOfReplacedGroupTakesNoWrites(t *testing.T) {
@@ -170,4 +173,33 @@ func (s shell) addNode(cluster *devcluster.Cluster) *devcluster.Node {
 	node, err := cluster.StartNode()
 	require.NoError(s.t, err)
 	return node
+}
+
+func TestLongPrefixDoesNotOmitADisplacedGroupWithoutAnError(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startFiveNodes(t)
+	prefix := strings.Repeat("a", 100)
+	name := prefix + ".events"
+	sh.run("group", "create", name)
+	sh.withInput("former").run("append", name)
+	waitForReplicas(t, sh, name)
+	displacedName := fmt.Sprint(prefix[:96], ".displaced-", sh.listGroupIDs()[name])
+	returning := findReplicaNodes(sh, cluster, name)
+	devtest.KillNodes(t, returning...)
+	sh.run("recover", "meta", "--accept-data-loss")
+	added := sh.addNode(cluster)
+	waitUntil(t, "three nodes are live", func() bool { return sh.via(added).countLiveNodes() == 3 })
+	sh.run("group", "create", name)
+	devtest.StartNodes(t, returning...)
+	waitUntil(t, "the displaced group is listed", func() bool { return sh.listGroupIDs()[displacedName] != 0 })
+
+	directory := t.TempDir()
+	sh.requireFailure(displacedName+".*may have had the prefix", "group", "list", "--prefix", prefix)
+	sh.requireFailure(displacedName+".*may have had the prefix", "verify", "--prefix", prefix)
+	_, stderr, err := sh.tryRun("backup", directory, "--prefix", prefix)
+	require.Error(t, err)
+	require.Regexp(t, "partial: 1 groups were saved.*"+displacedName, stderr)
+	require.Contains(t, sh.run("backup", directory, "--prefix", prefix[:96]), displacedName)
+	sh.run("group", "delete", displacedName, "--force")
+	require.Contains(t, sh.run("group", "list", "--prefix", prefix), name)
 }

@@ -38,6 +38,8 @@ func (r *saveRun) dropDeletedGroups(ctx context.Context) GroupErrors {
 			failures[name] = errors.New("an earlier backup found it lost or replaced by another group; restore it, or pass --accept-replaced to leave it out")
 		case err != nil || markerError != nil:
 			failures[name] = fmt.Errorf("confirm its deletion: %w", errors.Join(err, markerError))
+		case isRecordedAsLost(cluster, groupID):
+			failures[name] = errors.New("it was deleted after the loss of its majority; restore it, or pass --accept-replaced to leave it out")
 		case r.hasDisplacedCopy(saved):
 			r.dropCopy(name, false)
 		case cluster.NextGroupId == 0:
@@ -54,6 +56,11 @@ func (r *saveRun) dropDeletedGroups(ctx context.Context) GroupErrors {
 		}
 	}
 	return failures
+}
+
+func isRecordedAsLost(cluster *api.ClusterStatus, groupID uint64) bool {
+	_, isLost := slices.BinarySearch(cluster.GetGroupIdHistory().GetLostGroupIds(), groupID)
+	return isLost
 }
 
 func (r *saveRun) dropCopy(name string, isConfirmed bool) {

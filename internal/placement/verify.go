@@ -95,12 +95,15 @@ func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.V
 	v := newVerification(l, request.Prefix)
 	run := control.VerificationRun{Prefix: request.Prefix, Result: v.response, CheckedIDs: v.checkedIDs}
 	hasGroup := strings.HasPrefix(catalog.MetaGroupName, request.Prefix)
+	var prefixError error
 	l.inspect(func(c *control.Controller) {
-		run.PriorRunCount = c.GetVerificationRunCount()
+		run.PriorRunCount, prefixError = c.GetVerificationRunCount(), l.service.catalog.CheckPrefix(request.Prefix)
 		groups, _ := l.service.catalog.ListGroups(request.Prefix, "", 1)
 		hasGroup = hasGroup || len(groups) > 0
 	})
-	if !hasGroup {
+	if prefixError != nil {
+		return nil, prefixError
+	} else if !hasGroup {
 		return nil, api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "no group name has the prefix %.200q, so nothing was verified", request.Prefix)
 	}
 	for delay := minVerifyRetryDelay; ; delay = min(2*delay, maxVerifyRetryDelay) {

@@ -433,6 +433,8 @@ type Mutation struct {
 	Verification *Verification `protobuf:"bytes,9,opt,name=verification,proto3" json:"verification,omitempty"`
 	// Appended to the earlier ones. Requires cluster version 4.
 	GroupIdRanges []*api.GroupIDRange `protobuf:"bytes,30,rep,name=group_id_ranges,json=groupIdRanges,proto3" json:"group_id_ranges,omitempty"`
+	// Added to sidelog.v1.GroupIDHistory.lost_group_ids. Requires cluster version 5.
+	LostGroupIds  []uint64 `protobuf:"varint,31,rep,packed,name=lost_group_ids,json=lostGroupIds,proto3" json:"lost_group_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +535,13 @@ func (x *Mutation) GetVerification() *Verification {
 func (x *Mutation) GetGroupIdRanges() []*api.GroupIDRange {
 	if x != nil {
 		return x.GroupIdRanges
+	}
+	return nil
+}
+
+func (x *Mutation) GetLostGroupIds() []uint64 {
+	if x != nil {
+		return x.LostGroupIds
 	}
 	return nil
 }
@@ -3003,7 +3012,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x10committed_offset\x18\x04 \x01(\x04R\x0fcommittedOffset\x12(\n" +
 	"\x10merged_store_ids\x18\x05 \x03(\x06R\x0emergedStoreIds\x124\n" +
 	"\x06config\x18\x06 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12!\n" +
-	"\ffirst_offset\x18\b \x01(\x04R\vfirstOffsetJ\x04\b\a\x10\b\"\xad\x04\n" +
+	"\ffirst_offset\x18\b \x01(\x04R\vfirstOffsetJ\x04\b\a\x10\b\"\xd3\x04\n" +
 	"\bMutation\x12/\n" +
 	"\x06stores\x18\x01 \x03(\v2\x17.sidelog.internal.StoreR\x06stores\x12*\n" +
 	"\x11deleted_group_ids\x18\x02 \x03(\x04R\x0fdeletedGroupIds\x12/\n" +
@@ -3014,7 +3023,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\a \x01(\rR\x0eclusterVersion\x12Q\n" +
 	"\x14revoked_certificates\x18\b \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x12B\n" +
 	"\fverification\x18\t \x01(\v2\x1e.sidelog.internal.VerificationR\fverification\x12@\n" +
-	"\x0fgroup_id_ranges\x18\x1e \x03(\v2\x18.sidelog.v1.GroupIDRangeR\rgroupIdRanges\"\xf7\x01\n" +
+	"\x0fgroup_id_ranges\x18\x1e \x03(\v2\x18.sidelog.v1.GroupIDRangeR\rgroupIdRanges\x12$\n" +
+	"\x0elost_group_ids\x18\x1f \x03(\x04R\flostGroupIds\"\xf7\x01\n" +
 	"\fVerification\x12\x1b\n" +
 	"\trun_count\x18\x01 \x01(\x04R\brunCount\x12)\n" +
 	"\x11last_time_unix_ms\x18\x02 \x01(\x03R\x0elastTimeUnixMs\x12\x1f\n" +
