@@ -13,7 +13,7 @@ const (
 	classMovedAndEdited  = "a file changed its path, name and bytes between two imports"
 	classSharedVersions  = "another file took the path of a saved one, and counts as that file since"
 	classReturnedVersion = "a file was saved with other bytes at another path, and returned to its former path and bytes"
-	classMovedEmptyFile  = "an empty file changed its path, or lost its ID when it became empty"
+	classMovedEmptyFile  = "an empty file changed its path, or was listed both with and without an ID"
 	classRenamedNoPath   = "a file without a path changed its name"
 	classMovedUnchecked  = "a client without a checked offset sent a moved file under another or a shared name"
 	classError           = "error"
@@ -215,7 +215,7 @@ func (w *world) classifyError(s *step, verdict Verdict, expected State, earlier 
 		return classMovedAndEdited
 	case s.row.Path == "" && verdict.State == StateSave && s.row.Name != last.Name && (s.row.ID == "" || last.ID == ""):
 		return classRenamedNoPath
-	case s.checked.content == "" && (isRenamed || isMoved && (w.jobID == "" || s.verdict.Record != nil) || len(ownFiles) > 1):
+	case s.checked.content == "" && verdict.State == StateSave && (isMoved || s.row.ID != last.ID || len(ownFiles) > 1):
 		return classMovedEmptyFile
 	case s.request.CheckedOffset == nil && (isRenamed || isMoved && s.request.File.SharesName):
 		return classMovedUnchecked
