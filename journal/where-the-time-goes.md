@@ -5,3 +5,73 @@
 On one machine the disk limits the main job. On 300, each disk carries a twentieth of what it can, and [the earlier run](three-hundred-nodes.md)
 recorded only totals. Which phase of an import takes the time there, are the machines busy or waiting, and why do the last ones finish last?
 Only separate machines have the links, the round trips and the uneven hosts that decide this.
+
+## Method
+
+Commit a8ff57eb on 300 VMs with 4 cores in 3 zones, and 30 client VMs with 4 cores. 20,000 groups (a fifth with 5 replicas) took 150,000 small writes/s
+while the clients imported 256 GiB in files of 8 to 64 MiB, with truncation. Each client had a fixed share of the bytes and of the imports in flight.
+The same cluster then ran the job with 1,200 in flight. Each column is one run.
+
+The binary had two temporary additions: `bench` stopped importing after its share, and it and `transfer.Stage` logged the time of each step of each import.
+Every machine sampled `/proc/stat`, `/proc/diskstats` and `/proc/net/dev` every 2 s. Just before, `bench link` measured plain TCP in both directions at once, and `dd` the disks.
+
+**The hosts were oversubscribed.** They withheld a median of 17% of a node's CPU time and up to 66%, against 2% and 20% in the earlier run, which reached 4,520 MiB/s.
+The nearly idle cluster's p99 was 67 ms instead of 15. So these figures show the system on uneven machines, and do not compare with that run.
+
+**Neither job finished within its window,** which I had sized from the earlier run. Times after the window are projected from each client's mean rate, and marked so.
+
+## The table
+
+| | 200 in flight | 1,200 in flight |
+|---|---|---|
+| **Limit:** 256 GiB over the clients' 7,995 MiB/s of plain TCP. The nodes' links would need 11 s for 3.3 replicas, and their disks 1.6 s. | 33 s | 33 s |
+| **Time:** half of the bytes on every replica; 80%; 90% | 50 s; 77 s; over 90 s | 21 s; 38 s; 54 s |
+| On every replica when the window ended | 88.6% at 90 s | 92.5% at 60 s |
+| Time over the limit, up to 80% of the bytes | 2.9 | 1.4 |
+| **Phases:** half of the clients; 90%; the last | | |
+| Had started their last file | 81 s; over 90 s | 30 s; over 60 s |
+| Had sent their last byte | 87 s; over 90 s | Over 60 s (13 of 30 by then) |
+| Had their last acknowledgement | 88 s; projected 130 s; projected 394 s | Over 60 s (13 of 30); projected 76 s; projected 119 s |
+| Had every file on every replica | Over 90 s (13 of 30) | Over 60 s (12 of 30) |
+| Long tail, from 90% to the last | Projected 264 s | Projected 43 s |
+| **One import:** median; p99 | 1.3 s; 16 s | 3.8 s; 34 s |
+| Until its first byte | 44 ms; 1.0 s | 113 ms; 29 s |
+| From its first byte to its last | 863 ms; 13 s | 2.1 s; 19 s |
+| From there to the acknowledgement | 262 ms; 4.0 s | 450 ms; 4.6 s |
+| From there to the last healthy replica | 22 ms; 7.8 s | 37 ms; 14 s |
+| **One small write:** median; p99 (before the imports) | 15 ms; 129 ms (11; 102) | 24 ms; 182 ms (14; 127) |
+| **A node's cores,** mean of the first 80 and 54 s: sidelog; tunnel and kernel; withheld; idle | 16%; 18%; 21%; 46% | 16%; 20%; 21%; 43% |
+| A client's cores, likewise | 21%; 15%; 24%; 40% | 23%; 17%; 21%; 39% |
+| Sending: a client's rate, of its plain TCP | 94 MiB/s, 35% | 154 MiB/s, 58% |
+| Receiving: a node's rate, of its plain TCP | 31 MiB/s, 11% | 52 MiB/s, 19% |
+| On disk: time with a request in flight; bytes, of the disk's rate | 56%; 2% | 56%; 3% |
+| **A leader's time for an upload:** waiting for admission | 1% | 32% |
+| Waiting for the client's bytes | 38% | 41% |
+| Waiting for the slowest follower to take a chunk | 39% | 17% |
+| Waiting for the followers' last chunks and syncs | 16% | 8% |
+| Waiting for its own disk | 5% | 2% |
+| Hashing, and opening the transfers | 0.6% | 0.3% |
+| **Why the last were last** | Slower machines. The three last clients lost 45 to 65% of their CPU time, and the very last had 32 MiB/s of plain TCP. | The same clients, and a queue: 131 of the 269 unfinished imports were for the 10 hot groups, which get a tenth of the files. |
+| Elections; leadership transfers; failed requests | 0; 3,178; 0 | 0; 2,554; 0 |
+
+`verify` found no orphan, dangling reference or drift in 68,000 replicas. Three of `bench`'s checks failed, none by a wrong byte: one read timed out, and in each run
+one hot group had a follower that was still behind at the end. For 6 and 18 imports, `bench` could not confirm every replica within 30 s.
+
+## What it says
+
+The machines mostly wait, so coordination comes first. In the order of the time at stake:
+
+1. **An upload runs at the rate of its slowest machine,** of 4 or 6. The leader waits for followers for 55% of an upload's time, although a quorum has often finished.
+   The median upload had 27 MiB/s with two followers and 19 with four, on links of 270. With a fixed number in flight, that rate is the goodput:
+   six times as many in flight gave twice the goodput up to 80% of the bytes. A leader could serve a slow follower from its own staged file instead of holding the client back.
+2. **Pacing holds back links that are nearly idle.** `link_in` limited a node for 15% of the time and `link_out` for 10%, at 11% utilization. The delay that they react to came from
+   withheld CPU time, which less bulk traffic does not reduce: the p99 was 102 ms before any import.
+3. **Fixed shares make the tail.** `--shard I/N` divides a job as `bench` does here, so the slowest importer decides when it ends. Importers that take groups from one list would not have this tail.
+4. **Hot leaders queue.** With 1,200 in flight, an import to a hot group took 17 s at the median, and the slowest 1% of the uploads spent 69% of their time waiting for admission.
+   The busiest nodes sent 155 to 191 MiB/s, because a leader sends every byte 2 or 4 times. Forwarding along a chain would halve that or better.
+5. **Leaderships move 35 to 43 times a second** when many hosts are slow at once, which has no stable destination.
+
+Computing and disks are not the limit at this size: hashing takes 0.1% of an upload's time. They are on three nodes with one disk, which needs its own table.
+
+Wrong guesses: that the disks' bound would matter here (it limited a node for 6% of the time), and that a window of 1.5 times the earlier run's duration would be enough.
+A repetition should run until the job ends.
