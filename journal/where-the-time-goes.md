@@ -61,17 +61,17 @@ one hot group had a follower that was still behind at the end. For 6 and 18 impo
 
 The machines mostly wait, so coordination comes first. In the order of the time at stake:
 
-1. **An upload runs at the rate of its slowest machine,** of 4 or 6. The leader waits for followers for 55% of an upload's time, although a quorum has often finished.
+1. **An upload runs at the rate of its slowest machine,** of 4 or 6. The leader waits for followers for 55% of an upload's time. The trace does not show how much of that a quorum needed.
    The median upload had 27 MiB/s with two followers and 19 with four, on links of 270. With a fixed number in flight, that rate is the goodput:
    six times as many in flight gave twice the goodput up to 80% of the bytes. A leader could serve a slow follower from its own staged file instead of holding the client back.
-2. **Pacing holds back links that are nearly idle.** `link_in` limited a node for 15% of the time and `link_out` for 10%, at 11% utilization. The delay that they react to came from
+2. **Pacing holds back links that are nearly idle.** `link_in` limited a node for 15% of the time and `link_out` for 10%, at 11% utilization. The delay that they react to probably came from
    withheld CPU time, which less bulk traffic does not reduce: the p99 was 102 ms before any import.
 3. **Fixed shares make the tail.** `--shard I/N` divides a job as `bench` does here, so the slowest importer decides when it ends. Importers that take groups from one list would not have this tail.
 4. **Hot leaders queue.** With 1,200 in flight, an import to a hot group took 17 s at the median, and the slowest 1% of the uploads spent 69% of their time waiting for admission.
    The busiest nodes sent 155 to 191 MiB/s, because a leader sends every byte 2 or 4 times. Forwarding along a chain would halve that or better.
-5. **Leaderships move 35 to 43 times a second** when many hosts are slow at once, which has no stable destination.
+5. **Leaderships move 35 to 43 times a second** when many hosts are slow at once. What that costs was not measured.
 
 Computing and disks are not the limit at this size: hashing takes 0.1% of an upload's time. They are on three nodes with one disk, which needs its own table.
 
-Wrong guesses: that the disks' bound would matter here (it limited a node for 6% of the time), and that a window of 1.5 times the earlier run's duration would be enough.
+Wrong guess: that a window of 1.5 times the earlier run's duration would be enough.
 A repetition should run until the job ends.
