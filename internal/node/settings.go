@@ -54,11 +54,9 @@ func newSettings(lifecycle *lifecycle, values *valueWriter) *settings {
 }
 
 func (s *settings) load(store *logstore.Store) error {
-	addresses, retention := map[uint64]string{}, &api.Retention{}
-	data, err := store.GetValue(addressesValueName)
-	if err == nil && data != nil {
-		err = json.Unmarshal(data, &addresses)
-	}
+	addresses, err := loadAddresses(store)
+	retention := &api.Retention{}
+	var data []byte
 	if err == nil {
 		data, err = store.GetValue(retentionValueName)
 	}
@@ -71,6 +69,15 @@ func (s *settings) load(store *logstore.Store) error {
 	s.addresses.Store(&addresses)
 	s.retention.Store(&defaultRetention{policy: retention})
 	return s.displaced.load(store)
+}
+
+func loadAddresses(store *logstore.Store) (map[uint64]string, error) {
+	addresses := map[uint64]string{}
+	data, err := store.GetValue(addressesValueName)
+	if err == nil && data != nil {
+		err = json.Unmarshal(data, &addresses)
+	}
+	return addresses, err
 }
 
 // valueWriter saves the node's named values in the main store.

@@ -42,6 +42,9 @@ func (s *server) openInstance() (*instance, error) {
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return s.dialNode(ctx, address, protocolPeer)
 		},
+		CheckPeers: func(clusterID uint64, addresses []string) error {
+			return placement.CheckPeerVersions(clusterID, append(addresses, config.Join...), s.getGRPCDialOptions())
+		},
 		OnRevocation:   s.revokeCertificates,
 		StampDirectory: config.StampDirectory,
 		MountID:        config.FaultMountID,

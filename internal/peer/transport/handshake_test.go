@@ -42,7 +42,8 @@ func dialRaw(t *testing.T, network *memnet.Network, from *testStore, kind pb.Pee
 func TestHandshakeChecksHello(t *testing.T) {
 	for expected, edit := range map[string]func(*pb.PeerHello){
 		fmt.Sprintf("wire versions %d to 9 do not overlap", maxWireVersion+1): func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = maxWireVersion+1, 9 },
-		"upgrade every node to e5d310c first":                                 func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = 1, 1 },
+		"wire versions 3 to 3 do not overlap":                                 func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = 3, 3 },
+		"has format 3, expected at least 4":                                   func(h *pb.PeerHello) { h.MinVersion, h.MaxVersion = 3, 4 },
 		"cluster ID is 0000000000000008":                                      func(h *pb.PeerHello) { h.ClusterId = 8 },
 		"not store 0000000000000009":                                          func(h *pb.PeerHello) { h.ToStoreId, h.LastSeenPeerPosition.SyncCount = 9, 99 },
 		"invalid peer store ID":                                               func(h *pb.PeerHello) { h.FromStoreId = 2 },
@@ -66,17 +67,17 @@ func TestPeerBelowTheRequiredVersionIsRefused(t *testing.T) {
 		network := memnet.New()
 		a := startStore(t, network, 1)
 		startStore(t, network, 2, func(_ *testStore, config *Config) {
-			config.GetMinWireVersion = func() uint32 { return pb.ClusterVersion3 }
+			config.GetMinWireVersion = func() uint32 { return pb.ClusterVersion5 }
 		})
-		_, err := dialRaw(t, network, a, pb.PeerHello_KIND_LIVENESS, func(h *pb.PeerHello) { h.MaxVersion = pb.ClusterVersion2 })
-		require.ErrorContains(t, err, "wire versions 1 to 2 do not overlap")
+		_, err := dialRaw(t, network, a, pb.PeerHello_KIND_LIVENESS, func(h *pb.PeerHello) { h.MaxVersion = pb.ClusterVersion4 })
+		require.ErrorContains(t, err, "wire versions 4 to 4 do not overlap")
 	})
 }
 
 func TestLaterReleaseWithSharedVersionIsAccepted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, a, _ := startPair(t)
-		_, err := dialRaw(t, network, a, pb.PeerHello_KIND_LIVENESS, func(h *pb.PeerHello) { h.MaxVersion = 5 })
+		_, err := dialRaw(t, network, a, pb.PeerHello_KIND_LIVENESS, func(h *pb.PeerHello) { h.MaxVersion = maxWireVersion + 1 })
 		require.NoError(t, err)
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// AddressesFileName holds a copy of the peers' addresses that outlives the main store. It needs format 4.
+// AddressesFileName holds a copy of the peers' addresses that outlives the main store.
 const AddressesFileName = "addresses.json"
 
 type storedAddresses struct {

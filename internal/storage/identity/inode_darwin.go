@@ -33,11 +33,6 @@ func readOrigin(path string) string {
 // readGeneration is not needed, since APFS never reuses an inode number.
 func readGeneration(string) string { return "" }
 
-func hasChangedSinceWrite(path string) bool {
-	status, err := readStatus(os.Stat, path)
-	return err == nil && status.Ctimespec != status.Mtimespec
-}
-
 func isLinkOrMountPoint(path, parent string) (bool, error) {
 	status, err := readStatus(os.Lstat, path)
 	if err != nil {

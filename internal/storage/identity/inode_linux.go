@@ -49,11 +49,6 @@ func readGeneration(path string) string {
 	return string(handle.Bytes())
 }
 
-func hasChangedSinceWrite(path string) bool {
-	status, err := callStatx(path, 0, unix.STATX_CTIME|unix.STATX_MTIME)
-	return err == nil && status.Ctime != status.Mtime
-}
-
 func isLinkOrMountPoint(path, parent string) (bool, error) {
 	status, err := callStatx(path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_TYPE)
 	if err != nil {

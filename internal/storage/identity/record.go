@@ -1,9 +1,9 @@
 package identity
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
+	"reflect"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,11 +14,12 @@ import (
 // RecordFileName is the file that holds the Record.
 const RecordFileName = "store.json"
 
-// Record names a directory's store and cluster.
+// Record names a directory's store and cluster. The file's checksum covers the JSON encoding
+// of this struct, so the tags and the order of the fields are part of the format.
 type Record struct {
 	// FormatVersion is the cluster version that a binary must support to open the directory.
 	FormatVersion uint32 `json:"format_version"`
-	// ClusterVersion is the active cluster version, or 0 for the first.
+	// ClusterVersion is the active cluster version, and absent in format 1.
 	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 	StoreID        uint64 `json:"store_id,string"`
 	ClusterID      uint64 `json:"cluster_id,string"`
@@ -31,10 +32,10 @@ type Record struct {
 	// IsCopy means that a start was not provably current, so that the store may have forgotten what it told its peers.
 	// Only an operator clears it, because an old copy does not know all the replicas that it has had.
 	IsCopy bool `json:"is_copy,omitempty"`
-	// ConfirmedBy lists the peers whose handshake was their only confirmation of the copy, as below cluster version 4.
+	// ConfirmedBy is ignored. Earlier releases wrote it, also in format 4.
 	ConfirmedBy []uint64 `json:"confirmed_by,omitempty"`
 	// CopyID changes with each start that was not provably current. It is nonzero if IsCopy was set at the last start.
-	// MountID is Directory.ReadMountID at that start. The file holds both from format 4 on.
+	// MountID is Directory.ReadMountID at that start.
 	CopyID  uint64 `json:"copy_id,string,omitempty"`
 	MountID string `json:"mount_id,omitempty"`
 	// IsLost makes the next start replace the store with an empty one.
@@ -85,12 +86,10 @@ func (d *Directory) UpdateRecord(update func(*Record)) error {
 
 // replaceRecord writes the file only if its content changes, because that needs space. No update may run concurrently.
 func (d *Directory) replaceRecord(updated Record) error {
-	former, formerErr := encodeRecord(*d.GetRecord())
-	if data, err := encodeRecord(updated); formerErr != nil || err != nil || !bytes.Equal(data, former) {
-		return d.UpdateRecord(func(r *Record) { *r = updated })
+	if reflect.DeepEqual(&updated, d.GetRecord()) {
+		return nil
 	}
-	d.record.Store(&updated)
-	return nil
+	return d.UpdateRecord(func(r *Record) { *r = updated })
 }
 
 func (d *Directory) replaceFile(name string, data []byte) error {

@@ -78,8 +78,7 @@ var segmentScenarios = []struct {
 		commit
 		kill
 		open`, faultfs.OperationCreate, ".log"},
-	{"switch from format 1", "format1\n" + interleavedLogs, `
-		format2
+	{"writes after format 1", interleavedLogs + "\nformat1", `
 		append g2 index=6 term=2 10 @c
 		append g3 index=4 term=3 20
 		commit
@@ -90,7 +89,7 @@ var segmentScenarios = []struct {
 		truncate g3 before=3
 		commit
 		compact`, faultfs.OperationCreate, ".log"},
-	{"start on format 1", "format1\n" + interleavedLogs + "\nkill\nformat2", `
+	{"start on format 1", interleavedLogs + "\nformat1\nkill", `
 		open
 		remove g3
 		append g2 index=6 term=2 10
@@ -121,7 +120,7 @@ func TestPowerLossAtEveryOperationOnSegments(t *testing.T) {
 	}
 }
 
-func TestPowerLossAtEveryOperationInFormat1(t *testing.T) {
+func TestPowerLossAtEveryOperationOnEntriesOfFormat1(t *testing.T) {
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, scenario := range crashScenarios {
@@ -129,7 +128,7 @@ func TestPowerLossAtEveryOperationInFormat1(t *testing.T) {
 			t.Parallel()
 			n := newTestNode(t, vfs.NewMem(), 1)
 			n.crashImageCount = *imagesPerCrashPoint
-			n.enumerateCrashPoints("format1\n"+scenario.setup, scenario.script)
+			n.enumerateCrashPoints(strings.ReplaceAll(scenario.setup, "commit", "commit\nformat1"), scenario.script)
 		})
 	}
 }

@@ -44,7 +44,10 @@ func TestRecountFindsDamageBelowThePageCache(t *testing.T) {
 	for _, format := range []string{"format1", "format2"} {
 		t.Run(format, func(t *testing.T) {
 			n := newTestNode(t, vfs.NewMem(), 1)
-			n.runScript(format + "\nopen\ncreate g2\nappend g2 index=2 term=2 100 101 102\ncommit")
+			n.runScript("open\ncreate g2\nappend g2 index=2 term=2 100 101 102\ncommit")
+			if format == "format1" {
+				n.moveEntriesToPebble()
+			}
 			entry := readFirstEntry(t, n.store, 2)
 			require.NoError(t, n.store.db.Flush())
 			paths, err := n.store.listTablePaths()

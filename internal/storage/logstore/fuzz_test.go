@@ -62,7 +62,7 @@ func FuzzStoredRecord(f *testing.F) {
 		_, recoverErr := n.store.Recover()
 		_, recountErr := n.store.Recount(2, 0, 0, newFileChecker(n.fs))
 		_, listErr := n.store.ListGroups()
-		_, keysErr := n.logs[2].ListKeys()
+		_, keysErr := listKeys(n.logs[2])
 		for _, err := range []error{recoverErr, recountErr, listErr, keysErr, n.store.loadHistory()} {
 			if err != nil {
 				require.ErrorIs(t, err, ErrDamaged)

@@ -25,7 +25,11 @@ func startNodeWithLongLog(t *testing.T, format string) (*testNode, faultfs.BadBl
 		fmt.Fprint(&sizes, " ", 100+random.IntN(100))
 	}
 	n.maxMainBytes = 0
-	n.runScript(format + "\nopen\ncreate g2\ncreate g3\nappend g3 index=2 term=2 10\nappend g2 index=2 term=2" + sizes.String() + "\ncommit\nclose\nopen")
+	n.runScript("open\ncreate g2\ncreate g3\nappend g3 index=2 term=2 10\nappend g2 index=2 term=2" + sizes.String() + "\ncommit")
+	if format == "format1" {
+		n.moveEntriesToPebble()
+	}
+	n.runScript("close\nopen")
 	require.NoError(t, n.store.Compact(t.Context()))
 	paths, err := n.store.listTablePaths()
 	require.NoError(t, err)

@@ -44,24 +44,18 @@ const (
 
 // keptStore is one store on the real disk. Entry N of a group holds the record with offset N-2.
 type keptStore struct {
-	b              *testing.B
-	directory      string
-	canUseSegments func() bool
-	files          *sidestore.Store
-	store          *Store
+	b         *testing.B
+	directory string
+	files     *sidestore.Store
+	store     *Store
 	// logs[i] is the log of group i+1, so the first ones are the longest.
 	logs []*Log
 }
 
 // BenchmarkKeptLog measures a store whose logs are kept. Run it with -benchtime 1x.
 func BenchmarkKeptLog(b *testing.B) {
-	b.Run("pebble", func(b *testing.B) { measureKeptLog(b, nil) })
-	b.Run("segments", func(b *testing.B) { measureKeptLog(b, func() bool { return true }) })
-}
-
-func measureKeptLog(b *testing.B, canUseSegments func() bool) {
 	for b.Loop() {
-		k := &keptStore{b: b, directory: b.TempDir(), canUseSegments: canUseSegments}
+		k := &keptStore{b: b, directory: b.TempDir()}
 		k.open()
 		k.measureFill()
 		k.measureRestart()
@@ -89,7 +83,7 @@ func (k *keptStore) open() {
 	require.NoError(k.b, err)
 	k.store, err = Open(Config{
 		FS: k.files.MainStoreFS(), Directory: k.directory, Files: k.files, BootID: rand.Uint64(),
-		CanUseSegments: k.canUseSegments, Logger: slog.New(slog.DiscardHandler),
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(k.b, err)
 	contents, err := k.store.Recover()

@@ -14,9 +14,8 @@ import (
 // The key index orders each group's key records by sequence, so that reading
 // the keys after a given one costs only those keys.
 //
-// A binary of cluster version 1 changes key records without the index, and may
-// run between two boots of this one. The index is therefore trusted only if the
-// store's previous boot marked it as complete, and is otherwise built again.
+// Release 99022a9 changed key records without the index. The index is therefore trusted
+// only if the store's previous boot marked it as complete, and is otherwise built again.
 
 // keyIndexValueName holds the ID of the last boot that had a complete index.
 const keyIndexValueName = "key-index-boot"

@@ -2,10 +2,8 @@ package logstore
 
 import (
 	"fmt"
-	"log/slog"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -79,17 +77,17 @@ func TestManifestShorterThanItsSyncedLengthIsDamage(t *testing.T) {
 	}
 }
 
-func TestManifestLengthIsKeptFromFormat4On(t *testing.T) {
-	var isFormat4 atomic.Bool
+func TestStartRecordsTheManifestLengthOfAnEarlierFormat(t *testing.T) {
 	f := &manifestFixture{t: t, fs: vfs.NewMem()}
-	var err error
-	f.store, err = Open(Config{FS: f.fs, Directory: dataDirectory, BootID: 1, Logger: slog.New(slog.DiscardHandler), CanUseFormat4: isFormat4.Load})
-	require.NoError(t, err)
+	f.restartStore()
+	f.flushKey()
+	require.NoError(t, f.store.Close())
+	for _, name := range listManifestLengths(t, f.fs) {
+		require.NoError(t, f.fs.Remove(f.fs.PathJoin(testStoreDirectory, f.fs.PathBase(name))))
+	}
+	f.store = nil
+	f.restartStore()
 	defer f.store.Close()
-	f.flushKey()
-	require.Empty(t, listManifestLengths(t, f.fs))
-	isFormat4.Store(true)
-	f.flushKey()
 	fs, path, content := f.copyFiles()
 	synced, err := findSyncedManifest(fs, path)
 	require.NoError(t, err)

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
@@ -55,8 +55,6 @@ type testNode struct {
 	// crashImageCount, if set, replaces the default number of images at each crash point.
 	crashImageCount    int
 	disableMaintenance bool
-	// isFormat1 keeps the entries in Pebble.
-	isFormat1 atomic.Bool
 
 	mutex sync.Mutex
 	// candidates holds each group's last acknowledged state, then the state after each later write.
@@ -107,8 +105,7 @@ func (n *testNode) openMainStore() (err error) {
 	n.store, err = Open(Config{
 		FS: n.files.MainStoreFS(), Directory: dataDirectory, Files: n.files, BootID: rand.Uint64(),
 		MaxDiskBytes: n.maxMainBytes, MustExist: len(n.models) > 0, Logger: slog.New(slog.DiscardHandler),
-		CanUseSegments: func() bool { return !n.isFormat1.Load() }, CanUseFormat3: func() bool { return true },
-		CanUseFormat4: func() bool { return !n.isFormat1.Load() }, DisableMaintenance: n.disableMaintenance,
+		DisableMaintenance: n.disableMaintenance,
 	})
 	return err
 }
@@ -235,7 +232,7 @@ func readLogView(t *testing.T, log *Log, tombstone uint64) logView {
 		entries.WriteString(formatEntry(entry.Index, term, entry.Raft.Data))
 		return true
 	}))
-	records, err := log.ListKeys()
+	records, err := listKeys(log)
 	require.NoError(t, err)
 	keys := map[byte]uint64{}
 	for _, record := range records {
@@ -298,4 +295,30 @@ func (n *testNode) listSideFiles() []string {
 	names, err := n.fs.List(sideDirectory)
 	require.NoError(n.t, err)
 	return names
+}
+
+// listKeys returns the stored key records of log, followed by the unsaved ones that add to or replace them.
+func listKeys(log *Log) (records []*pb.KeyRecord, err error) {
+	err = scanKeys(log.store.reader, makeGroupBounds(prefixKey, log.groupID), func(record *pb.KeyRecord) bool {
+		records = append(records, record)
+		return true
+	})
+	return slices.AppendSeq(records, maps.Values(log.unsavedKeys)), err
+}
+
+// moveEntriesToPebble stores all entries as format 1 did. No write may be pending.
+func (n *testNode) moveEntriesToPebble() {
+	s := n.store
+	s.batch.Reset()
+	for groupID, log := range n.logs {
+		first, last := log.GetBase().Index+1, log.GetLast().Index
+		require.NoError(n.t, s.VisitEntries(groupID, first, last, func(entry *Entry) bool {
+			require.NoError(n.t, s.batch.Set(makeKey(prefixEntry, groupID, entry.Index), entry.Encode(), nil))
+			s.frame.DropEntries(groupID, entry.Index, entry.Index)
+			return true
+		}))
+	}
+	require.NoError(n.t, s.segments.Commit(&s.frame, s.batch))
+	s.mayHavePebbleEntries, s.lastPebbleIndexes = true, map[uint64]uint64{}
+	require.NoError(n.t, s.CompactSegments(n.t.Context()))
 }

@@ -68,7 +68,7 @@ func generateCommand(random *rand.Rand, n *testNode) string {
 	case choice < 86:
 		return fmt.Sprintf("pin g%d @%c", groupID, 'a'+random.IntN(12))
 	}
-	return [...]string{"commit", "commit", "commit", "commit", "checkpoint", "checkpoint", "compact", "format2"}[random.IntN(8)]
+	return [...]string{"commit", "commit", "commit", "commit", "checkpoint", "checkpoint", "compact", "commit"}[random.IntN(8)]
 }
 
 // requireOffsetsFound compares the store's search with a linear scan of the model.
@@ -92,15 +92,14 @@ func TestRandomHistoriesMatchModel(t *testing.T) {
 			t.Parallel()
 			n := newTestNode(t, vfs.NewMem(), 1)
 			n.maxMainBytes = smallSegmentsDiskBytes << (seed % 4)
-			n.isFormat1.Store(seed%3 == 0)
 			n.open()
 			t.Cleanup(n.close)
-			runRandomHistory(n, rand.New(rand.NewPCG(seed, 0)))
+			runRandomHistory(n, rand.New(rand.NewPCG(seed, 0)), seed%3 == 0)
 		})
 	}
 }
 
-func runRandomHistory(n *testNode, random *rand.Rand) {
+func runRandomHistory(n *testNode, random *rand.Rand, hasFormat1Entries bool) {
 	const roundCount, commandsPerRound, operationsPerImage = 3, 60, 50
 	var script strings.Builder
 	defer func() {
@@ -132,6 +131,9 @@ func runRandomHistory(n *testNode, random *rand.Rand) {
 			}
 		}
 		n.runScript("commit\nunpin")
+		if hasFormat1Entries {
+			n.runCommand("format1")
+		}
 		n.requireConsistent()
 		requireOffsetsFound(n, random)
 		n.runScript("kill\nopen")

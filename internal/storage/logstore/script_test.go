@@ -28,7 +28,7 @@ import (
 //	clone gG @LABEL from=GROUP          pins a hard link to the payload of GROUP
 //	link gG index=I term=T @LABEL       names a side file but commits no reference
 //	upload gG                           starts an upload that runs until close; needs virtual time
-//	format1 | format2                   entries go to Pebble from the next open, or to segments from the next commit
+//	format1                             moves the committed entries to Pebble
 //	checkpoint | compact                of the segment log
 //	unpin | commit | kill | close | open
 
@@ -74,8 +74,8 @@ func (n *testNode) runCommand(line string) {
 	case "commit":
 		require.NoError(n.t, n.commit())
 		n.waitForUnlinks()
-	case "format1", "format2":
-		n.isFormat1.Store(c.name == "format1")
+	case "format1":
+		n.moveEntriesToPebble()
 	case "checkpoint":
 		require.NoError(n.t, n.store.WriteCheckpoint(n.t.Context()))
 	case "compact":

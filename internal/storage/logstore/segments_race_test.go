@@ -29,7 +29,7 @@ func runUntilCanceled(ctx context.Context, tasks *errgroup.Group, step func() er
 func generateInlineCommand(random *rand.Rand, n *testNode) string {
 	for {
 		line := generateCommand(random, n)
-		if name, _, _ := strings.Cut(line, " "); name != "pin" && name != "checkpoint" && name != "compact" && (name != "format2" || random.IntN(8) == 0) {
+		if name, _, _ := strings.Cut(line, " "); name != "pin" && name != "checkpoint" && name != "compact" {
 			fields := strings.Fields(line)
 			for i, field := range fields {
 				if field[0] == '@' {
@@ -50,8 +50,13 @@ func TestMaintenanceAndRecountsRaceWithCommits(t *testing.T) {
 			t.Parallel()
 			n := newTestNode(t, vfs.NewMem(), seed)
 			n.maxMainBytes = smallSegmentsDiskBytes
-			n.runScript("format1\nopen")
+			n.open()
 			defer n.close()
+			random := rand.New(rand.NewPCG(seed, 1))
+			for range 60 {
+				n.runCommand(generateInlineCommand(random, n))
+			}
+			n.runScript("commit\nformat1")
 			recorder := newCrashRecorder(n)
 			var operationCount atomic.Int64
 			n.fs.SetObserver(func(event faultfs.Event) {
@@ -74,7 +79,6 @@ func TestMaintenanceAndRecountsRaceWithCommits(t *testing.T) {
 					return err
 				})
 			}
-			random := rand.New(rand.NewPCG(seed, 1))
 			for range 250 {
 				if n.runCommand(generateInlineCommand(random, n)); random.IntN(2) == 0 {
 					n.runCommand("commit")

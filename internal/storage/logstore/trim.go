@@ -88,7 +88,7 @@ type trimState struct {
 	untrimmedBytes uint64
 }
 
-// Trimmer frees the truncated records of retained entries. It requires that cluster version 4 is active.
+// Trimmer frees the truncated records of retained entries.
 type Trimmer struct {
 	store *Store
 	// groups holds the groups whose first entry had truncated records in the latest pass.

@@ -34,7 +34,7 @@ func TestStoreSurvivesGarbledWALPageBeforeUnsyncedBlocks(t *testing.T) {
 		})
 		config := Config{
 			FS: n.fs, Directory: dataDirectory, Files: n.openSideStore(), MaxDiskBytes: testDiskBytes,
-			CanUseSegments: func() bool { return true }, DisableMaintenance: true, Logger: slog.New(slog.DiscardHandler),
+			DisableMaintenance: true, Logger: slog.New(slog.DiscardHandler),
 		}
 		defer config.Files.Close()
 		store, err := Open(config)

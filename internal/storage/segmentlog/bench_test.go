@@ -1,7 +1,6 @@
 package segmentlog
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,31 +22,26 @@ func (discardingFile) Write(data []byte) (int, error) { return len(data), nil }
 // BenchmarkCommit measures the CPU time and the size of a frame with entries of 300 bytes in 20,000 groups, without I/O.
 func BenchmarkCommit(b *testing.B) {
 	const groupCount = 20_000
-	for _, hasSummaries := range []bool{false, true} {
-		b.Run(fmt.Sprint("summaries=", hasSummaries), func(b *testing.B) {
-			fs := vfs.NewMem()
-			db, err := pebble.Open(testDirectory, &pebble.Options{FS: fs, Logger: silentLogger{pebble.DefaultLogger}})
-			require.NoError(b, err)
-			defer db.Close()
-			l, err := Open(Config{
-				FS: discardingFS{fs}, Directory: testDirectory, DB: db, SegmentBytes: 32 << 20, DisableMaintenance: true,
-				GetSpace: func() Space { return Space{AvailableBytes: 1 << 40} }, GetFailure: func() error { return nil },
-				CanWriteSummaries: func() bool { return hasSummaries }, CanWriteTailFile: func() bool { return true },
-			})
-			require.NoError(b, err)
-			defer l.Close()
-			require.NoError(b, l.Activate(7))
-			frame, batch, value, entryCount := &Frame{}, db.NewBatch(), make([]byte, 300), uint64(0)
-			for frameCount := 0; b.Loop(); frameCount++ {
-				for range 50 + frameCount%100 {
-					frame.AddEntry(1+entryCount%groupCount, 100_000+entryCount/groupCount, nil, value)
-					entryCount++
-				}
-				batch.Reset()
-				require.NoError(b, l.Commit(frame, batch))
-			}
-			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(entryCount), "ns/entry")
-			b.ReportMetric(float64(l.GetSizeBytes())/float64(entryCount), "bytes/entry")
-		})
+	fs := vfs.NewMem()
+	db, err := pebble.Open(testDirectory, &pebble.Options{FS: fs, Logger: silentLogger{pebble.DefaultLogger}})
+	require.NoError(b, err)
+	defer db.Close()
+	l, err := Open(Config{
+		FS: discardingFS{fs}, Directory: testDirectory, DB: db, SegmentBytes: 32 << 20, DisableMaintenance: true,
+		GetSpace: func() Space { return Space{AvailableBytes: 1 << 40} }, GetFailure: func() error { return nil },
+	})
+	require.NoError(b, err)
+	defer l.Close()
+	require.NoError(b, l.Activate(7))
+	frame, batch, value, entryCount := &Frame{}, db.NewBatch(), make([]byte, 300), uint64(0)
+	for frameCount := 0; b.Loop(); frameCount++ {
+		for range 50 + frameCount%100 {
+			frame.AddEntry(1+entryCount%groupCount, 100_000+entryCount/groupCount, nil, value)
+			entryCount++
+		}
+		batch.Reset()
+		require.NoError(b, l.Commit(frame, batch))
 	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(entryCount), "ns/entry")
+	b.ReportMetric(float64(l.GetSizeBytes())/float64(entryCount), "bytes/entry")
 }

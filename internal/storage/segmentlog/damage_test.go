@@ -31,7 +31,7 @@ const (
 func TestInvalidFrameBeforeValidOneIsDamage(t *testing.T) {
 	l := startTestLog(t)
 	l.omitsTailRecords = true
-	l.Log.config.CanWriteSummaries = func() bool { return false }
+	l.omitsSummaries = true
 	l.commitFrames(framesPerSegment + 3)
 	for frameIndex := range framesPerSegment + 3 {
 		for _, offset := range []int64{0, 9, 17, 33, batchOffset} {

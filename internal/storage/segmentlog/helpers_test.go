@@ -56,6 +56,8 @@ type testLog struct {
 	groups                              map[uint64]modelGroup
 	// omitsTailRecords makes commit write like a release that has no tail file.
 	omitsTailRecords bool
+	// omitsSummaries makes it write frames of format 2, and endsWithEmptyFrame commits of format 3 as release a8ff57eb did.
+	omitsSummaries, endsWithEmptyFrame bool
 }
 
 func newTestLog(t *testing.T, base vfs.FS) *testLog {
@@ -64,7 +66,6 @@ func newTestLog(t *testing.T, base vfs.FS) *testLog {
 	l.config = Config{
 		FS: l.fs, Directory: testDirectory, SegmentBytes: testSegmentBytes, CheckpointEntryCount: 1 << 20, MaxOpenFileCount: 3, DisableMaintenance: true,
 		Logger: slog.New(slog.DiscardHandler), GetSpace: func() Space { return *l.space.Load() },
-		CanWriteSummaries: func() bool { return true }, CanWriteTailFile: func() bool { return true },
 		Fail:          func(err error) { l.failure.CompareAndSwap(nil, &err) },
 		ScheduleRead:  func(_ context.Context, _ int64, read func() error) error { l.scheduledReadCount.Add(1); return read() },
 		OnRowsDropped: func(sizeBytes int64) { l.droppedRowBytes.Add(sizeBytes) },
@@ -155,6 +156,13 @@ func (l *testLog) dropSuffix(groupID uint64, count int) {
 func (l *testLog) tryCommit() error {
 	batch := l.config.DB.NewBatch()
 	defer batch.Close()
+	return l.commitBatch(batch)
+}
+
+func (l *testLog) commitBatch(batch *pebble.Batch) error {
+	if l.omitsSummaries {
+		l.lastSummary = nil
+	}
 	if l.omitsTailRecords {
 		return l.commitWithoutTailRecord(batch)
 	}

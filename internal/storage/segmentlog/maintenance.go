@@ -21,9 +21,9 @@ const (
 // maintenanceState is guarded by maintenanceToken.
 type maintenanceState struct {
 	checkpoint position
-	// hasDiscardedFrame means that the replay found invalid bytes after the last frame. It is immutable after Open.
-	hasDiscardedFrame bool
-	obsolete          []*segment
+	// wasClosedCleanly is immutable after Open.
+	wasClosedCleanly bool
+	obsolete         []*segment
 	// pinned holds the victims and the new segment while a rewrite copies. They do not become obsolete.
 	pinned []*segment
 	loans  []ballastLoan

@@ -86,6 +86,7 @@ func (r *replay) replaySegments() error {
 	l, checkpoint := r.log, r.log.tail
 	segments := slices.DeleteFunc(slices.Collect(maps.Values(l.segments)), func(s *segment) bool { return s.hasSurvivors || s.number < checkpoint.segment })
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	l.maintenance.wasClosedCleanly = checkpoint.offset == 0 && len(segments) == 0
 	// A boot starts a new segment, so a torn frame may be followed by a valid one with its sequence.
 	for _, s := range segments {
 		var offset int64
@@ -127,12 +128,9 @@ func (r *replay) replaySegment(s *segment, offset int64) error {
 		case isValid || (frame.frameBytes > 0 && frame.correctEntries(seed)):
 			followsTail, offset, err = true, offset+frame.frameBytes, r.acceptCurrent(s)
 		case frame.frameBytes > 0:
-			followsTail, offset, r.log.maintenance.hasDiscardedFrame = true, offset+frame.frameBytes, true
+			followsTail, offset = true, offset+frame.frameBytes
 		default:
-			var hasData bool
-			followsTail = false
-			offset, hasData = findHeader(file, seed, offset, s.sizeBytes)
-			r.log.maintenance.hasDiscardedFrame = r.log.maintenance.hasDiscardedFrame || hasData
+			followsTail, offset = false, findHeader(file, seed, offset, s.sizeBytes)
 		}
 		if err != nil {
 			return err
@@ -166,8 +164,7 @@ func (r *replay) indexFrame(summary frameSummary) error {
 	if err := r.applyPrevious(); err != nil {
 		return err
 	}
-	// Invalid bytes before this frame were stale, or an earlier start has reported them.
-	r.readErr, r.tailErr, r.log.maintenance.hasDiscardedFrame = nil, nil, false
+	r.readErr, r.tailErr = nil, nil
 	r.log.setLastSummary(summary)
 	if err := r.log.advanceTailLocked(summary); err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -212,20 +209,19 @@ func (r *replay) applyBatch(sequence uint64, encoded []byte) error {
 	return r.log.config.DB.Apply(batch, pebble.NoSync)
 }
 
-// findHeader returns the offset of the first valid header after offset, or else end, and whether any byte before it is nonzero.
-func findHeader(file pageReader, seed uint64, offset, end int64) (headerOffset int64, hasData bool) {
+// findHeader returns the offset of the first valid header after offset, or else end.
+func findHeader(file pageReader, seed uint64, offset, end int64) int64 {
 	const chunkBytes = 1 << 20
 	for data, chunkOffset := []byte(nil), offset; chunkOffset < end; chunkOffset += chunkBytes {
 		data, _ = readAtMost(file, data, chunkOffset, min(chunkBytes, end-chunkOffset))
 		for start := 0; start < len(data); start += frameAlignment {
-			headerOffset = chunkOffset + int64(start)
+			headerOffset := chunkOffset + int64(start)
 			if _, isValid := decodeHeader(data[start:], seed, headerOffset); isValid && headerOffset > offset {
-				return headerOffset, hasData
+				return headerOffset
 			}
-			hasData = hasData || slices.Max(data[start:min(start+frameAlignment, len(data))]) != 0
 		}
 	}
-	return end, hasData
+	return end
 }
 
 // pageReader returns zeros for the pages that it cannot read, and passes their errors to onError. Its only error is io.EOF.

@@ -27,7 +27,7 @@ func (l *testLog) commitVote(number int) {
 	batch := l.config.DB.NewBatch()
 	defer batch.Close()
 	require.NoError(l.t, batch.Set(makeVoteKey(number), makeVoteKey(number), nil))
-	require.NoError(l.t, l.Commit(&l.frame, batch))
+	require.NoError(l.t, l.commitBatch(batch))
 }
 
 // replayFixture is the crash image of a short history in one segment, of which Pebble has no frame.
@@ -43,7 +43,7 @@ type replayFixture struct {
 // newReplayFixture writes frames without padding to pages, so that most bytes matter.
 func newReplayFixture(t *testing.T, seed uint64, hasSummaries bool) *replayFixture {
 	l, f, random := newTestLog(t, vfs.NewMem()), &replayFixture{}, rand.New(rand.NewPCG(seed, 2))
-	l.config.CanWriteSummaries = func() bool { return hasSummaries }
+	l.omitsSummaries = !hasSummaries
 	l.space.Store(&Space{})
 	require.NoError(t, l.open())
 	image := l.loadCrashImage(1)

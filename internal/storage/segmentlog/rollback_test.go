@@ -58,25 +58,6 @@ func TestSurvivorsOfLostFramesAreNotFreed(t *testing.T) {
 	require.ErrorIs(t, err, ErrDamaged)
 }
 
-func TestSurvivorsNameTheirCheckpointOnlyInFormat3(t *testing.T) {
-	for _, isFormat3 := range []bool{false, true} {
-		l := startTestLog(t)
-		l.Log.config.CanWriteSummaries = func() bool { return isFormat3 }
-		l.commitFrames(3)
-		l.compact()
-		var sequences []uint64
-		for _, s := range l.segments {
-			if s.hasSurvivors {
-				sequence, err := l.readCheckpointSequence(s)
-				require.NoError(t, err)
-				sequences = append(sequences, sequence)
-			}
-		}
-		require.Len(t, sequences, 1)
-		require.Equal(t, isFormat3, sequences[0] != 0)
-	}
-}
-
 // Only the race detector shows a missing lock. The sleep orders the write before the read without synchronizing them.
 func TestSurvivorsNameACheckpointThatIsSavedBesideTheirCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -89,9 +70,11 @@ func TestSurvivorsNameACheckpointThatIsSavedBesideTheirCopy(t *testing.T) {
 		require.NoError(t, err)
 		defer r.writer.file.Close()
 		r.frame.AddEntry(1, 1, nil, []byte("value"))
-		l.Log.config.CanWriteSummaries = func() bool { time.Sleep(time.Second); return true }
 		result := make(chan error)
-		go func() { result <- r.writeFrame(frameAlignment) }()
+		go func() {
+			time.Sleep(time.Second)
+			result <- r.writeFrame(frameAlignment)
+		}()
 		require.NoError(t, l.saveCheckpoint(l.tail))
 		require.NoError(t, <-result)
 		l.recordSize(r.writer)
@@ -102,7 +85,7 @@ func TestSurvivorsNameACheckpointThatIsSavedBesideTheirCopy(t *testing.T) {
 }
 
 func TestReadWithoutResourcesDoesNotFreeSurvivors(t *testing.T) {
-	l := startFormat3Log(t, new(false))
+	l := startFormat3Log(t)
 	path, activatedBytes := l.findWAL()
 	l.commitFrames(3)
 	l.compact()

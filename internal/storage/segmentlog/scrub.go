@@ -81,7 +81,7 @@ func (c *scrub) scanSegment(s *segment) error {
 			_ = opened.Prefetch(offset, prefetchedEnd-offset) // The reads report any error.
 		}
 		if isValid, _ := frame.readFrom(file, seed, offset); !isValid {
-			offset, _ = findHeader(file, seed, offset, min(offset+scanStepBytes, sizeBytes))
+			offset = findHeader(file, seed, offset, min(offset+scanStepBytes, sizeBytes))
 		} else {
 			if validEnd < offset {
 				addInvalidRange(offset)

@@ -6,7 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// From format 3 on, a commit's padding starts with the summary of the previous commit: all
+// A commit's padding starts with the summary of the previous commit: all
 // of that frame but the values of its entries. A replay can therefore do without any one
 // frame that has a successor, and loses only those values (I13). A stored summary is:
 //

@@ -9,9 +9,11 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
@@ -27,7 +29,13 @@ func (l *testLog) commitWithoutTailRecord(batch *pebble.Batch) error {
 	require.NoError(l.t, batch.Set(appliedKey, appendUvarints(nil, l.tail.sequence+1), nil))
 	summary, err := l.syncFrame(&l.frame, l.tail.sequence+1, batch.Repr())
 	require.NoError(l.t, err)
-	return l.publishFrames([]frameSummary{summary}, batch)
+	summaries := []frameSummary{summary}
+	if l.endsWithEmptyFrame {
+		summary, err = l.syncFrame(&Frame{}, l.tail.sequence+2, make([]byte, batchrepr.HeaderLen))
+		require.NoError(l.t, err)
+		summaries = append(summaries, summary)
+	}
+	return l.publishFrames(summaries, batch)
 }
 
 func (l *testLog) requireVote(number int) {
@@ -268,16 +276,19 @@ func TestFramesOfAReleaseWithoutTailFileAreProtectedAfterAStart(t *testing.T) {
 	}
 }
 
-// startFormat3Log returns a log that has format 4 once isFormat4 is set.
-func startFormat3Log(t *testing.T, isFormat4 *bool) *testLog {
-	l := newTestLog(t, vfs.NewMem())
-	l.config.CanWriteTailFile = func() bool { return *isFormat4 }
-	require.NoError(t, l.open())
+// startFormat3Log returns a log without a tail file.
+func startFormat3Log(t *testing.T) *testLog {
+	l := startTestLog(t)
+	l.omitsTailRecords, l.endsWithEmptyFrame = true, true
+	require.NoError(t, l.config.DB.Delete(appliedKey, pebble.NoSync))
+	require.NoError(t, l.saveCheckpoint(l.tail))
+	require.NoError(t, l.fs.Remove(tailFilePath))
+	require.NoError(t, localfile.SyncDirectoryFS(l.fs, testDirectory))
 	return l
 }
 
 func TestDamagedLastCommitOfFormat3KeepsItsVoteAndIndex(t *testing.T) {
-	l := startFormat3Log(t, new(false))
+	l := startFormat3Log(t)
 	l.addEntries(1, 1, 1000)
 	l.commitVote(0)
 	_, err := l.fs.Stat(tailFilePath)
@@ -290,16 +301,16 @@ func TestDamagedLastCommitOfFormat3KeepsItsVoteAndIndex(t *testing.T) {
 }
 
 func TestPowerLossAtTheSwitchToFormat4LosesNothing(t *testing.T) {
-	isFormat4 := false
-	l := startFormat3Log(t, &isFormat4)
-	l.commitFrames(2)
+	former := startFormat3Log(t)
+	former.commitFrames(2)
+	l := former.loadCrashImage(1)
 	var images []*testLog
 	l.fs.SetObserver(func(faultfs.Event) {
 		for seed := range uint64(4) {
 			images = append(images, l.loadCrashImage(seed))
 		}
 	})
-	isFormat4 = true
+	require.NoError(t, l.open())
 	l.commitVote(0)
 	l.fs.SetObserver(nil)
 	require.NotEmpty(t, images)
@@ -309,7 +320,23 @@ func TestPowerLossAtTheSwitchToFormat4LosesNothing(t *testing.T) {
 		image.close()
 	}
 	image := l.loadCrashImage(1)
-	image.truncateFile(l.listSegmentPaths()[0], 4*pageBytes)
+	image.truncateFile(l.listSegmentPaths()[1], 0)
 	require.NoError(t, image.open())
 	image.requireVote(0)
+}
+
+func TestOnlyACloseWithoutLaterFramesIsClean(t *testing.T) {
+	l := newTestLog(t, vfs.NewMem())
+	l.config.DisableMaintenance = false
+	require.NoError(t, l.open())
+	for range 2 {
+		l.commitFrames(1)
+		l.writeCheckpoint()
+		image := l.loadCrashImage(1)
+		require.NoError(t, image.open())
+		require.False(t, image.WasClosedCleanly())
+		l.close()
+		require.NoError(t, l.open())
+		require.True(t, l.WasClosedCleanly())
+	}
 }

@@ -35,7 +35,6 @@ type node struct {
 	// process is nil while the node is down.
 	*process
 	isLost, isHeldDown bool
-	isBelowVersion2    bool
 	wall               wallClock
 	// maxCommitDelay is the longest that a commit waits, and again the longest until it completes.
 	maxCommitDelay time.Duration
@@ -132,8 +131,7 @@ func (n *node) start() {
 	c.checkNoError(err, "open side store")
 	p.store, err = logstore.Open(logstore.Config{
 		FS: p.files.MainStoreFS(), Directory: dataDirectory, Files: p.files, BootID: p.bootID, MaxDiskBytes: mainStoreScaleBytes, Logger: logger,
-		CanUseSegments: func() bool { return !n.isBelowVersion2 }, DisableMaintenance: true,
-		CanUseFormat3: func() bool { return !n.isBelowVersion2 }, CanUseFormat4: func() bool { return !n.isBelowVersion2 },
+		DisableMaintenance: true,
 	})
 	c.checkNoError(err, "open main store")
 	contents, err := p.store.Recover()
@@ -281,12 +279,7 @@ func (n *node) GetDefaultRetention() *api.Retention { return nil }
 
 func (n *node) IsDefaultRetentionCurrent() bool { return true }
 
-func (n *node) GetClusterVersion() uint32 {
-	if n.isBelowVersion2 {
-		return pb.ClusterVersion2 - 1
-	}
-	return pb.MaxClusterVersion
-}
+func (n *node) GetClusterVersion() uint32 { return pb.MaxClusterVersion }
 
 func (n *node) Elected(bool) { n.c.record("elected", "store %d", n.id) }
 

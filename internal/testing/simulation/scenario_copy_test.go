@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/storage/logstore"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // replaceFounders replaces node2 and node3 with the fourth and the fifth node, and stops them.
@@ -130,36 +128,6 @@ func TestOldCopyAcknowledgesNoDeposedLeader(t *testing.T) {
 		require.Equal(t, appliedIndex, s.node1.getSummary(s.g).AppliedIndex)
 		s.network.shouldDrop = nil
 		s.waitUntilCaughtUp(2*failoverTimeout, s.node3)
-	})
-}
-
-// The pre-votes that replace the reports bound no term.
-func TestOldCopyBelowVersion4AcknowledgesNoDeposedLeader(t *testing.T) {
-	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
-		oldCopy := s.copyDisk(s.node3)
-		s.node1.setPaused(true)
-		s.isolate(s.node1)
-		s.commitAppend(s.waitForLeader(failoverTimeout, s.node2, s.node3))
-		s.node2.cutPower()
-		s.startFromCopy(s.node3, oldCopy)
-		s.node3.confirmations.copyID = 0
-		s.node3.store.SetUncertainEnd()
-		s.healPartitions()
-		var violation error
-		lastIndex := s.node1.getSummary(s.g).LastIndex
-		s.network.shouldDrop = func(from, _ *node, e *replica.Envelope) bool {
-			if from == s.node3 && e.Kind == raftgroup.KindAppendResponse && !e.Reject && e.Index > lastIndex {
-				violation = fmt.Errorf("the copy acknowledged index %d of the deposed leader of term %d", e.Index, e.Term)
-			}
-			return violation != nil
-		}
-		s.node1.setPaused(false)
-		s.startAttempt(s.node1, s.g.newOperation())
-		s.runFor(failoverTimeout)
-		knownbug.ExpectFailure(t, "Before cluster version 4, an old copy can follow a deposed leader", violation)
-		s.node3.loseStore()
-		s.node2.start()
-		s.network.shouldDrop = nil
 	})
 }
 

@@ -230,17 +230,6 @@ func TestDeletionDuringSnapshotLeavesNoKeys(t *testing.T) {
 	})
 }
 
-func TestSnapshotIsNotStreamedBelowClusterVersion2(t *testing.T) {
-	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
-		s.suspendSnapshotOfFollower()
-		// A node can lag behind the others in learning the version.
-		s.node1.isBelowVersion2 = true
-		s.commitTruncatedKeys(1)
-		s.requireKeysOnFollower(s.node3)
-		require.Less(t, s.counts["snapshot key"], missedKeyCount)
-	})
-}
-
 func TestLargeProducerTableIsStreamed(t *testing.T) {
 	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
 		const producerCount = 500
