@@ -169,18 +169,3 @@ func TestCloneDropsRestoredKeyOfLostRecord(t *testing.T) {
 		}
 	})
 }
-
-func TestCloneDescribesItsRecoveryBeforeTheNodeLearnsOfVersion4(t *testing.T) {
-	runVersion3ClusterOfSize(t, 3, func(t *testing.T, c *testCluster) {
-		g := c.createGroup()
-		g.appendRecords([]byte("kept"))
-		survivor := g.getLeader()
-		c.isolateNode(survivor)
-		require.NoError(t, survivor.RaiseClusterVersion(pb.ClusterVersion4, 0))
-		clone, _, err := g.cloneReplica(survivor)
-		require.NoError(t, err)
-		page, err := clone.getLeader().ListKeys(t.Context(), &api.ListKeysRequest{GroupId: clone.id})
-		require.NoError(t, err)
-		require.Equal(t, []uint64{g.id, 1}, []uint64{page.KeptLogs[0].GroupId, page.KeptLogs[0].BeforeOffset})
-	})
-}

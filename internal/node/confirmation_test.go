@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -247,34 +246,4 @@ func TestOperatorAcceptsAPossibleImageAcrossAnotherMount(t *testing.T) {
 		n.startAfterReboot()
 		require.True(t, n.directory.GetRecord().IsCopy, "the acceptance applies to one start")
 	}, withRealDirectory)
-}
-
-// Format 3 holds no mount, so only the marker's age tells a reboot.
-func TestRebootBelowVersion4WaitsForEveryVoterAndStoresNothingNew(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, withRealDirectory)
-		c.startNodes()
-		c.joinNodesAtVersion(pb.ClusterVersion3)
-		g, n := c.createGroup(), c.nodes[2]
-		c.stopNodes()
-		n.runScript(`touch -t 197101010000 $DIR/stamp-*`)
-		n.start()
-		c.nodes[1].start()
-		g.requireNoLeader(c.nodes[1], n)
-		c.nodes[0].start()
-		g.appendRecords([]byte("confirmed"))
-		waitUntil(t, "the handshakes are stored", func() bool { return len(n.directory.GetRecord().ConfirmedBy) == 2 })
-		n.runScript(`test -z "$(grep 'copy_id\|mount_id' $DIR/store.json)"`)
-		c.nodes[0].stop()
-		n.restart()
-		g.appendRecords([]byte("without node 0"))
-
-		// Version 4 stores the confirmation, so it also holds for voters that join later.
-		require.NoError(t, n.RaiseClusterVersion(pb.ClusterVersion4, 0))
-		time.Sleep(time.Second)
-		require.NoError(t, n.directory.UpdateRecord(func(r *identity.Record) { r.ConfirmedBy = nil }))
-		c.stopNodes()
-		n.start()
-		require.Zero(t, n.countUnconfirmed())
-	})
 }

@@ -1,13 +1,11 @@
 package node
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func (g testGroup) getSettingVersion() *uint64 {
@@ -58,20 +56,6 @@ func (g testGroup) fenceWithToken(epoch, token uint64) *api.GroupStatus {
 	status, err := g.tryCommand(&api.CommandRequest{Command: &api.CommandRequest_Fence{Fence: &api.Fence{Epoch: epoch, Token: token}}})
 	require.NoError(g.t, err)
 	return status
-}
-
-func TestRetriedFenceAtVersion3(t *testing.T) {
-	runVersion3Cluster(t, func(t *testing.T, c *testCluster) {
-		g := c.createGroup()
-		g.appendRecords([]byte("former"))
-		require.Equal(t, uint64(1), g.fenceWithToken(7, 5).NextOffset)
-		g.appendWithOptions([]byte("new"), &api.AppendOptions{Epoch: 7})
-		var violation error
-		if nextOffset := g.fenceWithToken(7, 5).NextOffset; nextOffset != 1 {
-			violation = fmt.Errorf("the retried fence returned next_offset %d, expected 1", nextOffset)
-		}
-		knownbug.ExpectFailure(t, "Before cluster version 4, a retried fence returns the current end", violation)
-	})
 }
 
 func TestRetriedFenceReturnsTheFormerWritersEnd(t *testing.T) {

@@ -176,8 +176,10 @@ func TestDamagedMainStoreKeepsSideFiles(t *testing.T) {
 				c := newCluster(t)
 				c.startNodes()
 				damaged, formerID := c.nodes[2], c.nodes[2].StoreID()
-				// The first commit after joinNodes starts the segment log. Only Pebble's WAL may hold that checkpoint.
-				require.NoError(t, damaged.store.Compact(t.Context()))
+				// Without the compaction, only Pebble's WAL holds the first checkpoint of the segment log.
+				if name != "corrupt WAL" {
+					require.NoError(t, damaged.store.Compact(t.Context()))
+				}
 				c.joinNodes()
 				g, data := createGroupWithPayload(c)
 				damaged.stop()

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -268,32 +267,5 @@ func TestRebuildWaitsAtAnEntryWithoutAnIntactCopyUntilItIsTruncated(t *testing.T
 		records = append(records, g.appendEntries(3, 4)...)
 		g.truncateBefore(2)
 		g.requireRecordsOnAll(2, records[2:]...)
-	})
-}
-
-// Without cluster version 3 nothing is repaired, and no checkpoint holds the applied position.
-func TestDamageStaysLocalBeforeClusterVersion3(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		c.startNodes()
-		c.joinNodesAtVersion(pb.ClusterVersion2)
-		rebuilt, rebuiltRecords := c.createAppliedGroup(3)
-		c.nodes[0].damageEntries(rebuiltRecords[1])
-		rebuilt.replaceMember(c.nodes[2].replaceDisk(), c.nodes[2])
-		rebuilt.requireRecords(c.nodes[2], 0, rebuiltRecords...)
-
-		g, records := c.createAppliedGroup(2)
-		c.nodes[0].damageEntries(records[1])
-		c.nodes[0].restart()
-		records = append(records, g.appendEntries(2, 3)...)
-		time.Sleep(time.Second)
-		status := c.nodes[0].GetStatus()
-		require.Equal(t, []uint64{2, 0, 1}, []uint64{status.DamagedEntryCount, status.RepairedEntryCount, status.HaltedReplicaCount})
-		require.NotZero(t, g.getSummary(c.nodes[0]).LeaderStoreId, "the replica refuses the new entry, but follows its leader")
-		c.joinNodes()
-		c.nodes[0].waitForRepairs(2)
-		g.requireRecordsOnAll(0, records...)
-		c.requireCleanStop()
 	})
 }

@@ -42,7 +42,7 @@ func TestFirstImportSurvivesPowerLossOfAllNodes(t *testing.T) {
 
 func TestTruncationFreesSpaceWithoutFurtherTraffic(t *testing.T) {
 	t.Parallel()
-	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
 		const inlineCount, inlineBytes = 80, 200 << 10
 		g := c.createGroup()
 		g.appendRecords(generateData(1, payloadBytes))

@@ -3,6 +3,7 @@ package node
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -17,7 +18,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/clock"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/testing/memnet"
@@ -46,7 +46,7 @@ var (
 
 // runFixtureCluster checks a copy of a fixture with Fsck, and runs test on its nodes. Their
 // clocks start at the fixture's modification time, so that its keys do not expire.
-func runFixtureCluster(t *testing.T, path string, addresses []string, test func(*testCluster, *placement.Service), options ...func(*placement.Config)) {
+func runFixtureCluster(t *testing.T, path string, addresses []string, test func(*testCluster, *placement.Service)) {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer archive.Close()
@@ -60,7 +60,7 @@ func runFixtureCluster(t *testing.T, path string, addresses []string, test func(
 	})
 	c.requireCleanStop()
 	c.startNodes()
-	cluster, stopPlacement := c.startPlacement(addresses, options...)
+	cluster, stopPlacement := c.startPlacement(addresses)
 	defer stopPlacement()
 	test(c, cluster)
 	for _, n := range c.nodes {
@@ -119,6 +119,10 @@ func makeFixtureBatch() *api.AppendRequest {
 
 func TestFormat1Fixture(t *testing.T) {
 	runFixtureCluster(t, format1FixturePath, []string{"node0", "node1", "node2"}, func(c *testCluster, cluster *placement.Service) {
+		leader := testGroup{c, 2}.getLeader()
+		page, err := leader.ListKeys(t.Context(), &api.ListKeysRequest{GroupId: 2})
+		require.NoError(t, err)
+		require.True(t, page.LastRecordFromVersion_1)
 		checkFixtureGroups(t, c, fixtureRecords, 39, nil)
 		require.True(t, appendBatch(testGroup{c, 2}, makeFixtureBatch()).Duplicate)
 		checkFixtureCatalog(t.Context(), t, cluster, 5)
@@ -202,11 +206,7 @@ func checkFixtureGroups(t *testing.T, c *testCluster, records [][]byte, inlineBy
 	expected := &api.GroupStatus{
 		Group: "events", GroupId: 2, FirstOffset: 2, NextOffset: 7, InlineBytes: inlineBytes, SideBytes: 1_080_000, LogSizeBytes: 1_080_000 + inlineBytes, SideFileCount: 1,
 		Epoch: 5, Cursors: []*api.Cursor{{Name: "reader", Offset: 4}}, Snapshot: &api.Snapshot{Offset: 5, CoversBefore: 3}, Retention: &api.Retention{MaxBytes: 1 << 25},
-		SettingVersion: settingVersion,
-	}
-	// The cluster of an earlier format may have activated version 4 by now.
-	if settingVersion == nil && status.SettingVersion != nil && leader.GetClusterVersion() >= pb.ClusterVersion4 {
-		expected.SettingVersion = new(replica.ComputeVersionBase(2))
+		SettingVersion: cmp.Or(settingVersion, new(replica.ComputeVersionBase(2))),
 	}
 	require.Equal(t, expected.String(), status.String())
 	page, err := leader.Read(t.Context(), &api.ReadRequest{Group: "events", FromOffset: 2})

@@ -41,7 +41,7 @@ func TestFailedSyncThenStartOnAFullDiskThenPowerLoss(t *testing.T) {
 	t.Parallel()
 	for name, pathPattern := range map[string]string{"WAL": "db/0*.log", "MANIFEST": "MANIFEST-*"} {
 		t.Run(name, func(t *testing.T) {
-			runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
 				g, n := c.createGroup(), c.nodes[2]
 				storeID, data := n.StoreID(), generateData(1, inlineRecordBytes)
 				g.appendRecords(data)

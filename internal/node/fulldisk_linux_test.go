@@ -47,11 +47,11 @@ func (n *testNode) fillFileSystem() {
 }
 
 func TestRestartAndTruncateOnFullFileSystem(t *testing.T) {
-	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) { checkFullDiskRecovery(t, c, (*testNode).fillFileSystem) }, withSmallFileSystem)
+	runCluster(t, func(t *testing.T, c *testCluster) { checkFullDiskRecovery(t, c, (*testNode).fillFileSystem) }, withSmallFileSystem)
 }
 
 func TestStartAndTruncateOnFullFileSystemWithLargeWAL(t *testing.T) {
-	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
 		const recordCount = 200
 		g := c.createGroup()
 		records := g.fillWAL(recordCount)
@@ -82,7 +82,7 @@ func TestStartAndTruncateOnFullFileSystemWithLargeWAL(t *testing.T) {
 
 // Pebble preallocates each WAL at the size of a memtable, and keeps several for reuse.
 func TestWALsLeaveRoomOnASmallFileSystem(t *testing.T) {
-	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()
 		for seed := range byte(200) {
 			g.appendRecords(generateData(seed, inlineRecordBytes))
@@ -92,7 +92,7 @@ func TestWALsLeaveRoomOnASmallFileSystem(t *testing.T) {
 }
 
 func TestLostStoreIsReplacedOnFullFileSystem(t *testing.T) {
-	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
 		createGroupWithPayload(c)
 		n, formerID := c.nodes[2], c.nodes[2].StoreID()
 		require.NoError(t, n.directory.MarkLost())

@@ -8,7 +8,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
@@ -90,20 +88,6 @@ func (n *testNode) compactMainStore() {
 	require.NoError(n.cluster.t, n.store.Compact(n.cluster.t.Context()))
 }
 
-// runClusterAtEachVersion is runCluster with entries in Pebble, and then in segments.
-func runClusterAtEachVersion(t *testing.T, test func(*testing.T, *testCluster), options ...nodeOption) {
-	for _, version := range []uint32{pb.ClusterVersion1, pb.MaxClusterVersion} {
-		t.Run(fmt.Sprint("version", version), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := newCluster(t, options...)
-				c.startNodes()
-				c.joinNodesAtVersion(version)
-				test(t, c)
-			})
-		})
-	}
-}
-
 // withSmallMemTables gives memtables of 2 MiB. The flush backlog of 4 of them stalls the writes.
 func withSmallMemTables(n *testNode) { n.options.MaxDiskBytes = 128 << 20 }
 
@@ -111,7 +95,7 @@ func TestStartAndTruncateWithLargestWALAtEachFreeSpace(t *testing.T) {
 	skipLargeDataInRaceBuild(t)
 	const recordCount = 50
 	for _, freeBytes := range []int64{0, 1 << 20, 6 << 20, 16 << 20} {
-		runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
+		runCluster(t, func(t *testing.T, c *testCluster) {
 			g := c.createGroup()
 			records := g.fillWAL(recordCount)
 			g.appendRecords([]byte("last"))
@@ -139,7 +123,7 @@ func TestStartAndTruncateWithLargestWALAtEachFreeSpace(t *testing.T) {
 // The node takes records, rotates WALs and compacts in memory, and then moves its tables to the disk.
 func TestPowerLossAtEveryOperationOfAStartOnAFullDisk(t *testing.T) {
 	skipLargeDataInRaceBuild(t)
-	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]
 		storeID := n.StoreID()
 		g.appendRecords([]byte("in a table"))
@@ -217,7 +201,7 @@ func TestPowerLossAtEveryOperationOfAStartOnAFullDisk(t *testing.T) {
 
 func TestPowerLossBetweenShorteningAndUnlinkOfATable(t *testing.T) {
 	t.Parallel()
-	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]
 		storeID, records := n.StoreID(), g.fillWAL(40)
 		n.setFaults(faultfs.Faults{})

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
@@ -109,35 +108,5 @@ func TestDamagedUncommittedEntryOfADamagedSideFileHaltsNothing(t *testing.T) {
 		}})
 		require.Empty(t, g.getSummary(n).HaltCause)
 		require.EqualValues(t, 1, n.GetStatus().DamagedEntryCount)
-	})
-}
-
-// A source that has not learned the cluster version yet puts its keys into the snapshot.
-func TestRepairWithAnUnstreamedSnapshotKeepsItsKeys(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		c.startNodes()
-		c.joinNodesAtVersion(pb.ClusterVersion2) // No repair starts by itself.
-		g, damaged, options := c.createGroup(), c.nodes[2], &api.AppendOptions{IdempotencyKey: "key"}
-		records := g.appendEntries(0, 2)
-		g.requireRecordsOnAll(0, records...)
-		damaged.stopWithUnappliedDamage(records[0])
-		g.appendWithOptions(g.makeRecord(2), options)
-		g.truncateBefore(2)
-		damaged.start()
-		source, snapshot := g.getLeader(), &pb.Snapshot{}
-		response, err := source.readEntryCopies(t.Context(), &pb.EntryRequest{Queries: []*pb.EntryQuery{{GroupId: g.id, FirstIndex: 3, LastIndex: 3}}})
-		require.NoError(t, err)
-		require.NoError(t, snapshot.UnmarshalVT(response.Groups[0].Snapshot))
-		snapshot.Streamed = false
-		snapshot.Keys, err = source.store.NewLog(g.id, 0).ListKeys()
-		require.NoError(t, err)
-		response.Groups[0].Snapshot, err = snapshot.MarshalVT()
-		require.NoError(t, err)
-		require.NoError(t, damaged.entryRepairer.storeCopies(source.StoreID(), response.Groups))
-		g.requireRecords(damaged, 2, g.makeRecord(2))
-		g.moveLeader(damaged)
-		require.True(t, g.appendWithOptions(g.makeRecord(2), options).Duplicate)
 	})
 }

@@ -3,13 +3,11 @@ package node
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"strconv"
 	"sync"
 	"testing"
 	"testing/iotest"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -19,7 +17,6 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func makeImportOptions(jobID, name string) *api.AppendOptions {
@@ -65,23 +62,30 @@ func (g testGroup) appendPipelined(recordCount int, makeOptions func(index int) 
 	pending.Wait()
 }
 
-// runUpgradedCluster is runCluster for a group that setUp has written at cluster version 1.
+// runUpgradedCluster is runCluster for a group in which setUp has used appendAtVersion1.
 func runUpgradedCluster(t *testing.T, setUp, test func(testGroup)) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		c.startNodes()
-		c.joinNodesAtVersion(pb.ClusterVersion1)
+	runCluster(t, func(_ *testing.T, c *testCluster) {
 		g := c.createGroup()
 		setUp(g)
-		c.joinNodes()
 		test(g)
 	})
+}
+
+// appendAtVersion1 stores a key record as cluster version 1 did: with only the key and the digest.
+func (g testGroup) appendAtVersion1(data []byte, options *api.AppendOptions) {
+	leader := g.getLeader()
+	proposal, err := leader.prepareAppend(&api.AppendRequest{GroupId: g.id, Records: []*api.NewRecord{{Data: data}}, Options: options})
+	require.NoError(g.t, err)
+	batch := proposal.Batch
+	batch.MetadataHash, batch.JobId, batch.ImportFile, proposal.Options = 0, "", nil, nil
+	_, err = leader.submitAppend(g.t.Context(), proposal)
+	require.NoError(g.t, err)
 }
 
 func TestAppendsEvictNoImportOrStream(t *testing.T) {
 	skipLargeDataInRaceBuild(t)
 	runUpgradedCluster(t, func(g testGroup) {
-		g.appendWithOptions([]byte("A"), makeImportOptions("job", "earlier"))
+		g.appendAtVersion1([]byte("A"), makeImportOptions("job", "earlier"))
 	}, func(g testGroup) {
 		const streamLength, surplusCount = 1000, 10
 		g.appendWithOptions([]byte("B"), makeImportOptions("job", "later"))
@@ -127,7 +131,7 @@ func TestRunsOfStreamsEvictNoKey(t *testing.T) {
 func TestImportRecordsAreKeptFor30Days(t *testing.T) {
 	t.Parallel()
 	runUpgradedCluster(t, func(g testGroup) {
-		g.appendWithOptions([]byte("A"), makeImportOptions("", "earlier"))
+		g.appendAtVersion1([]byte("A"), makeImportOptions("", "earlier"))
 	}, func(g testGroup) {
 		// Each restart prunes within a minute, against the time of the latest append.
 		advanceTime := func(duration time.Duration) {
@@ -164,19 +168,11 @@ func TestKeysOfClusterVersion1(t *testing.T) {
 		return appendBatch(g, &api.AppendRequest{Records: []*api.NewRecord{{Metadata: []byte(metadata)}}, Options: &api.AppendOptions{IdempotencyKey: "key"}})
 	}
 	runUpgradedCluster(t, func(g testGroup) {
-		appendKeyed(g, "first")
-		g.appendWithOptions(generateData(1, payloadBytes), makeImportOptions("job", "file"))
-		for _, options := range []*api.AppendOptions{makeStreamOptions(0), {JobId: "job"}} {
-			_, err := g.tryAppend(nil, options)
-			requireCode(g.t, api.Code_CODE_UPGRADE_REQUIRED, err)
-		}
-		require.NoError(g.t, g.getLeader().VisitKeys(g.t.Context(), g.id, 0, 10, func(record *pb.KeyRecord) bool {
-			expected := &pb.KeyRecord{KeyHash: record.KeyHash, Digest: record.Digest, Result: record.Result, TimeUnixMs: record.TimeUnixMs}
-			return assert.Equal(g.t, expected.String(), record.String(), "the first release must understand every field")
-		}))
+		g.appendAtVersion1(nil, &api.AppendOptions{IdempotencyKey: "key"})
+		g.appendAtVersion1(generateData(1, api.SideloadThresholdBytes), makeImportOptions("job", "file"))
 	}, func(g testGroup) {
 		require.True(g.t, appendKeyed(g, "second").Duplicate)
-		require.True(g.t, g.appendWithOptions(generateData(1, payloadBytes), makeImportOptions("job", "file")).Duplicate)
+		require.True(g.t, g.appendWithOptions(generateData(1, api.SideloadThresholdBytes), makeImportOptions("job", "file")).Duplicate)
 	})
 }
 
@@ -230,7 +226,9 @@ func TestUploadOfSavedFileWithoutDigestIsDuplicate(t *testing.T) {
 				require.True(g.t, response.Duplicate)
 			}
 		}
-		t.Run(code.Label()+" after version 1", func(t *testing.T) { runUpgradedCluster(t, saveFile, requireDuplicate) })
+		t.Run(code.Label()+" after version 1", func(t *testing.T) {
+			runUpgradedCluster(t, func(g testGroup) { g.appendAtVersion1(data, makeImportOptions("job", "saved")) }, requireDuplicate)
+		})
 		t.Run(code.Label(), func(t *testing.T) {
 			runCluster(t, func(t *testing.T, c *testCluster) {
 				g := c.createGroup()
@@ -248,23 +246,6 @@ func TestUploadOfSavedFileWithoutDigestIsDuplicate(t *testing.T) {
 func (g testGroup) uploadWithID(id, source string, data []byte) (*api.AppendResponse, error) {
 	options := &api.AppendOptions{JobId: "job", ImportFile: &api.ImportFile{Name: []byte(id), NameIsId: true, Source: []byte(source)}}
 	return g.getLeader().AppendFrom(g.t.Context(), &api.UploadHeader{GroupId: g.id, Options: options}, bytes.NewReader(data))
-}
-
-func TestAddedIDAtVersion3(t *testing.T) {
-	runVersion3Cluster(t, func(t *testing.T, c *testCluster) {
-		g, data := c.createGroup(), generateData(1, 10)
-		g.appendWithOptions(data, makeImportOptions("job", "part"))
-		response, err := g.uploadWithID("x", "/data/part", data)
-		require.NoError(t, err)
-		require.True(t, response.Duplicate)
-		response, err = g.uploadWithID("x", "/other/part", data)
-		require.NoError(t, err)
-		var violation error
-		if !response.Duplicate {
-			violation = fmt.Errorf(`the file with ID "x" was saved again at offset %d, expected a duplicate`, response.Offset)
-		}
-		knownbug.ExpectFailure(t, "Before cluster version 4, an ID that an import adds to a saved file is not stored", violation)
-	})
 }
 
 func TestDuplicateAppendStoresAddedID(t *testing.T) {

@@ -63,9 +63,3 @@ func TestRollbackOfARunWithoutTheStampIsDetected(t *testing.T) {
 		})
 	}, withStampDirectory)
 }
-
-func TestImageOfFormat3OnAnotherMountIsDetected(t *testing.T) {
-	runVersion3Cluster(t, func(t *testing.T, c *testCluster) {
-		checkRollback(t, c, func(n *testNode) func() { return n.startAfterReboot })
-	})
-}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
 )
 
 func (g testGroup) getLastKeyPage(t *testing.T) *api.ListKeysResponse {
@@ -18,24 +17,20 @@ func (g testGroup) getLastKeyPage(t *testing.T) *api.ListKeysResponse {
 }
 
 func TestLeaderHistoryHasOneRangeForEachTermThatIssuesOffsets(t *testing.T) {
-	runVersion3ClusterOfSize(t, 3, func(t *testing.T, c *testCluster) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()
-		g.appendRecords([]byte("version 3"))
 		require.Nil(t, g.getLastKeyPage(t).LeaderHistory)
-
-		// The other nodes do not learn that version 4 is active.
-		first := g.getLeader()
-		others := c.listOthers(first)
-		require.NoError(t, first.RaiseClusterVersion(pb.ClusterVersion4, pb.ClusterVersion4))
+		others := c.listOthers(g.getLeader())
+		g.appendRecords([]byte("first"))
 		g.appendRecords([]byte("a"))
 		g.appendRecords([]byte("b"))
 		g.moveLeader(others[0])
 		g.truncateBefore(3)
-		require.Equal(t, []uint64{1}, g.getLastKeyPage(t).LeaderHistory.GetFirstOffsets())
+		require.Equal(t, []uint64{0}, g.getLastKeyPage(t).LeaderHistory.GetFirstOffsets())
 		g.moveLeader(others[1])
 		require.NoError(t, g.trySkip(10))
 		expected := g.getLastKeyPage(t).LeaderHistory
-		require.Equal(t, []uint64{1, 3}, expected.FirstOffsets)
+		require.Equal(t, []uint64{0, 3}, expected.FirstOffsets)
 
 		c.stopNodes()
 		c.startNodes()

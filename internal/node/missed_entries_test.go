@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
@@ -266,14 +265,14 @@ func (c *testCluster) createGroupWithMissedKeys(keyCount int) testGroup {
 }
 
 // runWithTwoFullFollowers runs test on groupCount groups of five replicas, whose last two nodes are exhausted.
-func runWithTwoFullFollowers(t *testing.T, version uint32, groupCount int, test func(*testing.T, *testCluster, []testGroup)) {
+func runWithTwoFullFollowers(t *testing.T, groupCount int, test func(*testing.T, *testCluster, []testGroup)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newClusterOfSize(t, 5)
 		for _, n := range c.nodes {
 			n.options.MaxDiskBytes = 2 << 30
 		}
 		c.startNodes()
-		c.joinNodesAtVersion(version)
+		c.joinNodes()
 		var groups []testGroup
 		for range groupCount {
 			groups = append(groups, c.createGroupOn(c.nodes))
@@ -288,26 +287,24 @@ func runWithTwoFullFollowers(t *testing.T, version uint32, groupCount int, test 
 // FUL-4. The backlog exceeds the leader's window of unacknowledged bytes, so the followers receive no uncommitted entry.
 func TestTwoFullFollowersOfFiveCompleteAMajority(t *testing.T) {
 	t.Parallel()
-	for _, version := range []uint32{pb.ClusterVersion3, pb.MaxClusterVersion} {
-		runWithTwoFullFollowers(t, version, 1, func(t *testing.T, c *testCluster, groups []testGroup) {
-			for range 120 {
-				groups[0].appendRecords(generateData(1, 100_000))
-			}
-			c.nodes[1].stop()
-			require.NoError(t, groups[0].tryTruncation(119))
-		})
-	}
+	runWithTwoFullFollowers(t, 1, func(t *testing.T, c *testCluster, groups []testGroup) {
+		for range 120 {
+			groups[0].appendRecords(generateData(1, 100_000))
+		}
+		c.nodes[1].stop()
+		require.NoError(t, groups[0].tryTruncation(119))
+	})
 }
 
 // FUL-4.
 func TestTwoFullFollowersOfFiveShareTheBacklogs(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkTruncationsOnTwoFullFollowers(t, pb.MaxClusterVersion))
+	require.NoError(t, checkTruncationsOnTwoFullFollowers(t))
 }
 
 // checkTruncationsOnTwoFullFollowers truncates six groups. The quorum room of each follower holds the backlogs of four.
-func checkTruncationsOnTwoFullFollowers(t *testing.T, version uint32) (violation error) {
-	runWithTwoFullFollowers(t, version, 6, func(_ *testing.T, c *testCluster, groups []testGroup) {
+func checkTruncationsOnTwoFullFollowers(t *testing.T) (violation error) {
+	runWithTwoFullFollowers(t, 6, func(_ *testing.T, c *testCluster, groups []testGroup) {
 		for _, follower := range c.nodes[3:] {
 			follower.files.GetAccount().AddSideBytes(follower.options.MaxDiskBytes) // The room is a quarter of a start ballast of 512 KiB.
 		}
@@ -340,14 +337,14 @@ func (n *testNode) reduceQuorumRoomBelow(limitBytes int64) {
 
 func TestFullFollowerRefusesTheSnapshotKeysOfALargeState(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkSnapshotKeysOfALargeState(t, pb.MaxClusterVersion))
+	require.NoError(t, checkSnapshotKeysOfALargeState(t))
 }
 
-func checkSnapshotKeysOfALargeState(t *testing.T, version uint32) (violation error) {
+func checkSnapshotKeysOfALargeState(t *testing.T) (violation error) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, withSmallMemTables)
 		c.startNodes()
-		c.joinNodesAtVersion(version)
+		c.joinNodes()
 		g, follower := c.createGroup(), c.nodes[2]
 		g.appendRecords([]byte("record"))
 		follower.useCapUpToLevel(disk.SpaceExhausted)
@@ -365,13 +362,6 @@ func checkSnapshotKeysOfALargeState(t *testing.T, version uint32) (violation err
 		require.NoError(t, g.tryTruncation(1200))
 	})
 	return violation
-}
-
-func TestFullFollowersSpendTheirRoomBeforeClusterVersion4(t *testing.T) {
-	t.Parallel()
-	for _, violation := range []error{checkTruncationsOnTwoFullFollowers(t, pb.ClusterVersion3), checkSnapshotKeysOfALargeState(t, pb.ClusterVersion3)} {
-		knownbug.ExpectFailure(t, "Before cluster version 4, a full follower can spend its reserve although no majority needs it", violation)
-	}
 }
 
 func TestFullFollowerResumesAnInterruptedFetchOfSnapshotKeys(t *testing.T) {
@@ -396,7 +386,7 @@ func TestTwoFullFollowersOfFiveCatchUpAfterEachFault(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range quorumFaults {
 		t.Run(name, func(t *testing.T) {
-			runWithTwoFullFollowers(t, pb.MaxClusterVersion, 2, func(t *testing.T, c *testCluster, groups []testGroup) {
+			runWithTwoFullFollowers(t, 2, func(t *testing.T, c *testCluster, groups []testGroup) {
 				keyed, large := groups[0], groups[1]
 				keyed.appendKeys(0, 1200)
 				keyed.truncateBefore(1199)

@@ -2,22 +2,17 @@ package node
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 )
 
-func TestPingsCarryTheProducerLimitFromClusterVersion3(t *testing.T) {
+func TestPingsCarryTheProducerLimit(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		c.startNodes()
-		c.joinNodesAtVersion(pb.ClusterVersion2)
+	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, leader, follower := c.createGroup(), c.nodes[0], c.nodes[1]
 		g.moveLeader(leader)
 		_, err := callWorker(t.Context(), follower.workers.getWorker(g.id), func(set *replica.Set, done func(struct{}, *api.Error)) {
@@ -29,9 +24,6 @@ func TestPingsCarryTheProducerLimitFromClusterVersion3(t *testing.T) {
 			_, err := g.tryAppend([]byte("a"), &api.AppendOptions{Producer: &api.Producer{Id: producerID + 1, Sequence: 1, MinOffset: producerID}})
 			require.NoError(t, err)
 		}
-		time.Sleep(time.Second)
-		require.Zero(t, leader.transport.GetPeer(follower.StoreID()).ProducerLimitSteps)
-		c.joinNodesAtVersion(pb.ClusterVersion3)
 		time.Sleep(time.Second)
 		require.NotZero(t, leader.transport.GetPeer(follower.StoreID()).ProducerLimitSteps)
 	})

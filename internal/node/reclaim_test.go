@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
@@ -20,11 +19,11 @@ const (
 	mediumRecordBytes = 128 << 10
 )
 
-// runOnSmallDisks passes test the first node of a cluster of each version, since the version selects where entries are stored.
+// runOnSmallDisks passes test the first node of a cluster.
 func runOnSmallDisks(t *testing.T, maxDiskBytes int64, test func(*testing.T, *testNode)) {
 	skipLargeDataInRaceBuild(t)
 	t.Parallel()
-	runClusterAtEachVersion(t, func(t *testing.T, c *testCluster) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
 		test(t, c.nodes[0])
 		c.requireCleanStop()
 	}, func(n *testNode) { n.options.MaxDiskBytes = maxDiskBytes })
@@ -83,16 +82,12 @@ func TestTruncatedBytesAreFreedAfterARestart(t *testing.T) {
 	})
 }
 
-// Twice the disk's size passes through logs that keep almost half of it,
-// or a fifth while the entries are in Pebble, whose compactions need more room.
+// Twice the disk's size passes through logs that keep almost half of it.
 func TestTruncatedBytesDoNotFillTheDisk(t *testing.T) {
 	const maxDiskBytes = 48 << 20
 	runOnSmallDisks(t, maxDiskBytes, func(t *testing.T, n *testNode) {
 		groups, data := n.cluster.createGroups(9), generateData(1, mediumRecordBytes)
 		keptBytes := uint64(maxDiskBytes / 18)
-		if n.GetClusterVersion() < pb.ClusterVersion2 {
-			keptBytes = maxDiskBytes / 40
-		}
 		for _, g := range groups[1:] {
 			g.setRetention(&api.Retention{MaxBytes: keptBytes, DropOldest: true})
 		}

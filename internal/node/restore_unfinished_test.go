@@ -1,15 +1,11 @@
 package node
 
 import (
-	"errors"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func newRestoreStep(id []byte, isLast bool) *api.CommandRequest {
@@ -17,10 +13,7 @@ func newRestoreStep(id []byte, isLast bool) *api.CommandRequest {
 }
 
 func TestImportCheckIsRefusedUntilTheRestoreHasFinished(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		c.startNodes()
-		c.joinNodesAtVersion(pb.ClusterVersion4)
+	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, restoreID := c.createGroup(), make([]byte, api.DigestBytes)
 		request := &api.CheckImportRequest{GroupId: g.id, JobId: "job", Files: []*api.ImportQuery{{File: &api.ImportFile{Name: []byte("a")}}}}
 		g.executeCommand(newRestoreStep(restoreID, false))
@@ -34,23 +27,14 @@ func TestImportCheckIsRefusedUntilTheRestoreHasFinished(t *testing.T) {
 	})
 }
 
-func TestRestoreFromBeforeTheUpgradeRefusesOtherCommands(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		c.startNodes()
-		c.joinNodesAtVersion(pb.ClusterVersion3)
+// The first step of release 9e0eb49 has no restore_id, and stored no is_exclusive.
+func TestRestoreOfAnEarlierReleaseRefusesOtherCommands(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, restoreID := c.createGroup(), make([]byte, api.DigestBytes)
-		g.executeCommand(newRestoreStep(restoreID, false))
-		for _, n := range c.nodes {
-			require.NoError(t, n.RaiseClusterVersion(pb.ClusterVersion4, pb.ClusterVersion4))
-		}
+		g.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Restore{Restore: &api.Restore{Id: restoreID}}})
 		fence := &api.CommandRequest{Command: &api.CommandRequest_Fence{Fence: &api.Fence{}}}
-		var violation error
-		if g.executeAtLeader(fence) == nil {
-			violation = errors.New("an unfinished group granted an epoch at cluster version 4")
-		}
-		g.executeCommand(newRestoreStep(restoreID, false))
 		requireCode(t, api.Code_CODE_CONFLICT, g.executeAtLeader(fence))
-		knownbug.ExpectFailure(t, "A restore that was interrupted before cluster version 4 accepts other commands until its rerun", violation)
+		fence.RestoreId = restoreID
+		g.executeCommand(fence)
 	})
 }

@@ -38,15 +38,3 @@ func TestRetiredReplicaKeepsItsLogAndJoinsNoMajority(t *testing.T) {
 		require.Zero(t, retired.GetStatus().HaltedReplicaCount)
 	})
 }
-
-func TestRetirementWithoutAReplicaLeavesATombstoneOfFormat3(t *testing.T) {
-	runVersion3Cluster(t, func(t *testing.T, c *testCluster) {
-		const groupID = 7
-		n := c.nodes[0]
-		require.NoError(t, n.RetireReplica(t.Context(), groupID))
-		n.restart()
-		deletedIDs, err := n.ListDeletedGroupIDs(t.Context(), false)
-		require.NoError(t, err)
-		require.Equal(t, []uint64{groupID}, deletedIDs)
-	})
-}

@@ -57,7 +57,6 @@ func TestDamagedTableCountsForEveryReplica(t *testing.T) {
 
 func TestNodeWithADamagedTableTransfersItsLeaderships(t *testing.T) {
 	runDamageTest(t, func(t *testing.T, c *testCluster) {
-		c.joinNodesAtVersion(pb.ClusterVersion3)
 		g, _ := c.createAppliedGroup(1)
 		g.appendKeys(0, 4000)
 		time.Sleep(sweepTime)

@@ -13,7 +13,7 @@ import (
 func TestClusterVersionSurvivesRestartAndNeverFalls(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		n := c.nodes[0]
-		require.NoError(t, n.RaiseClusterVersion(pb.ClusterVersion1, pb.ClusterVersion1))
+		require.NoError(t, n.RaiseClusterVersion(pb.MinClusterVersion, pb.MinClusterVersion))
 		n.restart()
 		require.NoError(t, n.RequireClusterVersion(pb.MaxClusterVersion, "a feature"))
 		requireCode(t, api.Code_CODE_UPGRADE_REQUIRED, n.RequireClusterVersion(pb.MaxClusterVersion+1, "a later feature"))
@@ -26,14 +26,10 @@ func TestUpgradeIsRequiredOnlyIfTheVersionCannotBeActive(t *testing.T) {
 		c := newCluster(t)
 		c.startNodes()
 		n := c.nodes[0]
-		requireCode(t, api.Code_CODE_UNAVAILABLE, n.RequireClusterVersion(pb.ClusterVersion3, "a feature"))
-		c.joinNodesAtVersion(pb.ClusterVersion2)
-		requireCode(t, api.Code_CODE_UPGRADE_REQUIRED, n.RequireClusterVersion(pb.ClusterVersion3, "a feature"))
-		require.NoError(t, n.RaiseClusterVersion(pb.ClusterVersion3, 0))
-		requireCode(t, api.Code_CODE_UNAVAILABLE, n.RequireClusterVersion(pb.ClusterVersion3, "a feature"))
-		_, err := n.CheckImport(t.Context(), &api.CheckImportRequest{
-			Group: "files", GroupId: 2, JobId: "job", Files: []*api.ImportQuery{{File: &api.ImportFile{Name: []byte("id"), NameIsId: true}}},
-		})
-		require.ErrorContains(t, err, "waits for its activation")
+		requireCode(t, api.Code_CODE_UNAVAILABLE, n.RequireClusterVersion(pb.MaxClusterVersion, "a feature"))
+		c.joinNodesAtVersion(pb.MinClusterVersion)
+		requireCode(t, api.Code_CODE_UPGRADE_REQUIRED, n.RequireClusterVersion(pb.MaxClusterVersion, "a feature"))
+		require.NoError(t, n.RaiseClusterVersion(pb.MaxClusterVersion, 0))
+		requireCode(t, api.Code_CODE_UNAVAILABLE, n.RequireClusterVersion(pb.MaxClusterVersion, "a feature"))
 	})
 }

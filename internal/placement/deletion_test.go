@@ -17,7 +17,6 @@ import (
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // interruptDeletion creates group "g" and leaves it as after a deletion that has ended with its seal in flight.
@@ -38,9 +37,6 @@ func (h *harness) interruptDeletion(c *client.Client) (group *client.Group, send
 	return group, func() (failure *api.Error) {
 		h.waitUntil(func(t *assert.CollectT) {
 			for _, node := range cluster.Nodes {
-				if h.FindNode(node.Address) == nil {
-					continue // the stopped node of devtest.StartVersion3Cluster
-				}
 				response, err := metapb.NewPeerClient(dial(h.t, node.Address)).RunActions(h.ctx, &metapb.RunActionsRequest{
 					Recipient: &metapb.Recipient{ClusterId: cluster.ClusterId, StoreId: node.StoreId}, Actions: []*metapb.Action{seal},
 				})
@@ -65,21 +61,6 @@ func TestCreationSupersedesSealInFlight(t *testing.T) {
 	require.Equal(t, group.ID(), created.ID())
 	require.Equal(t, api.Code_CODE_CONFLICT, sendSeal().GetCode())
 	require.NoError(t, group.Delete(h.ctx, true))
-}
-
-func TestSealInFlightAtVersion3(t *testing.T) {
-	t.Parallel()
-	h := &harness{Cluster: devtest.StartVersion3Cluster(t), t: t, ctx: newContext(t)}
-	c := devtest.NewClient(t, client.Config{Addresses: h.Addresses()})
-	group, sendSeal := h.interruptDeletion(c)
-	created, err := c.CreateGroup(h.ctx, "g", 3)
-	require.NoError(t, err)
-	require.Equal(t, group.ID(), created.ID())
-	var violation error
-	if sendSeal() == nil {
-		violation = fmt.Errorf("the seal of an earlier deletion deleted group %d after a creation had returned it", created.ID())
-	}
-	knownbug.ExpectFailure(t, "Before cluster version 4, a timed-out deletion can undo a later creation", violation)
 }
 
 func TestCreationReplacesGroupSealedByInterruptedDeletion(t *testing.T) {

@@ -124,7 +124,7 @@ func (p *peerServer) AdoptGroups(ctx context.Context, request *metapb.FormerGrou
 	}
 	return &metapb.AdoptGroupsResponse{}, l.update(ctx, func(c *control.Controller) error {
 		c.AdoptFormerGroups(request.Groups)
-		return c.CheckAdopted(request.Groups)
+		return nil
 	})
 }
 

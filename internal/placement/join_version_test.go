@@ -28,7 +28,7 @@ func (*joiningNode) GetReplica(context.Context, uint64) (*pb.ReplicaSummary, err
 
 func TestJoiningNodeHasTheClusterVersionBeforeItsClusterID(t *testing.T) {
 	n := &joiningNode{}
-	err := (&Service{node: n}).adoptCluster(t.Context(), &metapb.Identity{ClusterId: 7, StoreId: 2, Address: "peer", ClusterVersion: pb.ClusterVersion3})
+	err := (&Service{node: n}).adoptCluster(t.Context(), &metapb.Identity{ClusterId: 7, StoreId: 2, Address: "peer", ClusterVersion: pb.MaxClusterVersion})
 	require.ErrorIs(t, err, errJoinInterrupted)
-	require.EqualValues(t, pb.ClusterVersion3, n.activeVersion)
+	require.EqualValues(t, pb.MaxClusterVersion, n.activeVersion)
 }

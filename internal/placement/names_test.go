@@ -51,7 +51,7 @@ func TestNamesAreRevokedOnANodeWhoseReportIsRefused(t *testing.T) {
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
 
-	request := &metapb.ReportRequest{Status: &api.NodeStatus{StoreId: storeID, Address: listener.Addr().String(), SupportedVersion: pb.ClusterVersion3}}
+	request := &metapb.ReportRequest{Status: &api.NodeStatus{StoreId: storeID, Address: listener.Addr().String(), SupportedVersion: pb.MinClusterVersion}}
 	status := h.waitForStatus(via, func(t *assert.CollectT, status *api.ClusterStatus) {
 		require.EqualValues(t, pb.MaxClusterVersion, status.ClusterVersion)
 	})

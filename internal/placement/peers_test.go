@@ -27,7 +27,7 @@ type mockNode struct {
 
 func (mockNode) StoreID() uint64                             { return 1 }
 func (mockNode) ClusterID() uint64                           { return mockClusterID }
-func (mockNode) GetClusterVersion() uint32                   { return pb.ClusterVersion2 }
+func (mockNode) GetClusterVersion() uint32                   { return pb.MinClusterVersion }
 func (n mockNode) GetAddress(uint64) string                  { return n.peerAddress }
 func (mockNode) RevokeNames(context.Context, []uint64) error { return nil }
 

@@ -20,9 +20,9 @@ type undiscardableNode struct {
 	activeVersion uint32
 }
 
-func (*undiscardableNode) DiscardFormerStore(uint64, []uint64) error              { return syscall.EIO }
-func (*undiscardableNode) AddRevokedCertificates([]*api.RevokedCertificate) error { return nil }
-func (*undiscardableNode) SetDefaultRetention(*api.Retention) error               { return nil }
+func (*undiscardableNode) DiscardFormerStore(uint64, []uint64) error               { return syscall.EIO }
+func (*undiscardableNode) AddRevokedCertificates([]*api.RevokedCertificate) error  { return nil }
+func (*undiscardableNode) ConfirmDefaultRetention(*api.Retention, time.Time) error { return nil }
 
 func (n *undiscardableNode) SetAddresses(addresses map[uint64]string) error {
 	n.addresses = addresses
@@ -38,9 +38,9 @@ func TestFailedDiscardBlocksNeitherAddressesNorTheUpgrade(t *testing.T) {
 	n := &undiscardableNode{}
 	r := &reporter{Service: &Service{node: n, logger: slog.New(slog.DiscardHandler)}}
 	err := r.applyResponse(&metapb.ReportResponse{
-		Discards: []*metapb.Discard{{StoreId: 2}}, Addresses: map[uint64]string{3: "peer"}, ClusterVersion: pb.ClusterVersion2,
+		Discards: []*metapb.Discard{{StoreId: 2}}, Addresses: map[uint64]string{3: "peer"}, ClusterVersion: pb.MaxClusterVersion,
 	}, time.Now())
 	require.Equal(t, map[uint64]string{3: "peer"}, n.addresses)
-	require.EqualValues(t, pb.ClusterVersion2, n.activeVersion)
+	require.EqualValues(t, pb.MaxClusterVersion, n.activeVersion)
 	require.NoError(t, err)
 }

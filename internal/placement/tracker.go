@@ -58,20 +58,15 @@ func (t *replicaTracker) isScanDue(status *api.NodeStatus, now time.Time) bool {
 		status.RepairedEntryCount != last.GetRepairedEntryCount() || status.DamagedTableCount != last.GetDamagedTableCount() {
 		return true
 	}
-	if status.ClusterVersion != last.GetClusterVersion() {
-		return true
-	}
 	isBusy := status.InlineBytes != last.GetInlineBytes() || status.SideBytes != last.GetSideBytes()
 	return age >= idleScanInterval || (isBusy && age >= busyScanInterval)
 }
 
-// scan returns the replicas that changed since the last scan, or all of them if reportAll is set or status.ClusterVersion has changed.
+// scan returns the replicas that changed since the last scan, or all of them if reportAll is set.
 func (t *replicaTracker) scan(status *api.NodeStatus, replicas []*pb.ReplicaSummary, reportAll bool, now time.Time) (changes []*metapb.ReplicaReport) {
 	if t.replicas == nil {
 		t.replicas = make(map[uint64]*trackedReplica, len(replicas))
 	}
-	// The adoption of a group whose name is taken depends on the store's cluster version.
-	reportAll = reportAll || status.ClusterVersion != t.scanStatus.GetClusterVersion()
 	elapsedSeconds := max(now.Sub(t.scanTime), time.Millisecond).Seconds()
 	weight := 1 - math.Exp(-elapsedSeconds/loadTimeConstant.Seconds())
 	t.scanNumber, t.scanTime, t.scanStatus = t.scanNumber+1, now, status

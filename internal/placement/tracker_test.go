@@ -71,14 +71,3 @@ func TestTrackerMeasuresTheRecordRateOnlyWhileLeading(t *testing.T) {
 	require.EqualValues(t, 1000, scanAfter(5000)[0].GetRecordRate())
 	require.InDelta(t, 2500, scanAfter(15000)[0].GetRecordRate(), 100)
 }
-
-func TestUnchangedReplicaIsReportedAgainAtANewClusterVersion(t *testing.T) {
-	var tracker replicaTracker
-	replicas, now := []*pb.ReplicaSummary{{Group: &pb.Descriptor{GroupId: 2}, ReplicaId: 1}}, time.Unix(1, 0)
-	tracker.scan(&api.NodeStatus{ClusterVersion: pb.ClusterVersion3}, replicas, true, now)
-	status := &api.NodeStatus{ClusterVersion: pb.ClusterVersion4}
-	require.True(t, tracker.isScanDue(status, now))
-	require.Len(t, tracker.scan(status, replicas, false, now), 1)
-	require.False(t, tracker.isScanDue(status, now))
-	require.Empty(t, tracker.scan(status, replicas, false, now))
-}

@@ -81,9 +81,6 @@ func (r *replica) replacePrefix(snapshot *pb.Snapshot) {
 	r.log.SetHardState(term, vote, max(commit, base.Index))
 	checkpoint := makeCheckpoint(snapshot)
 	checkStorage(r.log.Truncate(&pb.Truncation{BeforeOffset: base.NextOffset, ThroughIndex: base.Index, Through: base}, checkpoint))
-	for _, record := range listKeysAfter(snapshot.Keys, r.state.KeyCount) {
-		r.log.PutKey(record)
-	}
 	r.finishRestore(checkpoint)
 	r.raft.Restart(r.getDescriptor(), base.Index)
 	r.scheduleCampaign(1)

@@ -86,7 +86,7 @@ func (s *Set) getStoredSequence(groupID, replicaID uint64) uint64 {
 // admitSnapshot reports whether this store has every part of the snapshot. If not, it fetches the rest.
 func (s *Set) admitSnapshot(fromStore uint64, envelope *Envelope, snapshot *pb.Snapshot) bool {
 	storedSequence := s.getStoredSequence(envelope.GroupID, envelope.To)
-	if !snapshot.Streamed || (snapshot.State != nil && snapshot.State.KeyCount <= storedSequence) {
+	if snapshot.State != nil && snapshot.State.KeyCount <= storedSequence {
 		return true
 	}
 	chargedSequence, hasRoom := s.reserveSnapshotKeys(envelope, snapshot, storedSequence)

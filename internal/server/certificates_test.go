@@ -24,7 +24,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
@@ -162,11 +161,6 @@ func TestTwoAuthoritiesIssueOneSerial(t *testing.T) {
 	firstAuthority := appendAuthority(t, filepath.Join(directory, "ca.crt"), otherDirectory)
 	c := startCluster(t, Config{CertDirectory: directory})
 	ctx, admin := newGoClient(t, client.Config{Addresses: c.addresses, TLS: c.tls})
-	waitUntil(t, func(check *assert.CollectT) {
-		status, err := admin.GetClusterStatus(ctx)
-		require.NoError(check, err)
-		require.GreaterOrEqual(check, status.ClusterVersion, uint32(pb.ClusterVersion3))
-	})
 	described, err := security.DescribeCertificate(filepath.Join(directory, "client.first1.crt"))
 	require.NoError(t, err)
 	for _, certificate := range []*api.RevokedCertificate{described, {Serial: "2"}} {

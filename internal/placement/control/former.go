@@ -97,17 +97,6 @@ func (c *Controller) AdoptFormerGroups(configs []*pb.Descriptor) {
 	c.markUnaddressedStoresLost(0)
 }
 
-// CheckAdopted returns a retriable error if AdoptFormerGroups has left out one of configs, whose lost store must therefore stay.
-// A displaced name needs a cluster version that a recovered catalog learns only in its first sweep.
-func (c *Controller) CheckAdopted(configs []*pb.Descriptor) error {
-	for _, config := range configs {
-		if groupID := config.GroupId; catalog.IsInherited(groupID, c.nextGroupID) && c.groups[groupID] == nil && !c.IsDeleted(groupID) {
-			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "cannot list group %d at cluster version %d: its name %q is taken", groupID, c.activeVersion, config.Name)
-		}
-	}
-	return nil
-}
-
 // markUnaddressedStoresLost handles the members of adopted groups that have not reported to a recovered
 // catalog for minSilence. No operator can name them. If one returns, it is active again.
 func (c *Controller) markUnaddressedStoresLost(minSilence time.Duration) {

@@ -11,7 +11,6 @@ import (
 
 func TestUnlistedGroupsOfARefusedStoreLoseTakenAndReplacedNames(t *testing.T) {
 	f, stores := newRecoveryFixture(catalog.NewMetaDescriptor(1, 1)), []uint64{1, 2, 3}
-	f.activeVersion = pb.ClusterVersion4
 	listed := catalog.NewDescriptor(9, "taken", stores)
 	f.reportReplicas(1, listed)
 	f.observeReplacement(3)

@@ -151,12 +151,7 @@ func TestVerificationFailuresOutliveUnrelatedRuns(t *testing.T) {
 	require.EqualValues(t, 4, record("", 0, 2, 0, 2, 3, 4))
 	require.EqualValues(t, 4, record("", 0, 2), "a run that began before the failure clears nothing")
 	require.EqualValues(t, 2, record("a", 2, 2), "a run clears the nodes and the groups that it checked")
-	require.Nil(t, s.catalog.Verification, "the first release must not find the record in the meta log")
 
-	for _, node := range s.nodes {
-		node.status.SupportedVersion, node.status.RequiredVersion = pb.ClusterVersion2, pb.ClusterVersion2
-	}
-	s.run(3 * time.Second)
 	snapshot := s.catalog.BuildSnapshot()
 	s.catalog = catalog.New()
 	s.catalog.Apply(snapshot)

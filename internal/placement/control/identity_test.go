@@ -88,7 +88,6 @@ func TestStatusExplainsRefusedAndSilentStores(t *testing.T) {
 
 func TestFounderThatMissedTheCreationGetsAReplicaAfterAMembershipChange(t *testing.T) {
 	f := newFoundedFixture()
-	f.activeVersion = pb.ClusterVersion2
 	groupID, err := f.CreateGroup("g", 3)
 	require.NoError(t, err)
 	initial := f.GetConfig(groupID)

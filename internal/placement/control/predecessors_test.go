@@ -35,7 +35,6 @@ func (f *recoveryFixture) completeRemovalsWith(groupID uint64, replicas map[uint
 
 func TestFormerReplicasAreKeptUntilTheirSuccessorHasThreeVoters(t *testing.T) {
 	f := newRecoveryFixture(catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, []uint64{1, 2, 3}))
-	f.activeVersion = pb.ClusterVersion3
 	formerID, err := f.CreateGroup("g", 3)
 	require.NoError(t, err)
 	retired := &pb.ReplicaSummary{Group: f.GetConfig(formerID), Deleted: true}
@@ -72,14 +71,13 @@ func TestRecoveredMetaGroupKeepsRetiredReplicas(t *testing.T) {
 	const formerID, successorID = 5, 6
 	for _, successorStoreIDs := range [][]uint64{nil, {1}, {1, 2, 3}} {
 		f := newRecoveryFixture(catalog.NewMetaDescriptor(1, 1))
-		f.activeVersion = pb.ClusterVersion3
 		if successorStoreIDs != nil {
 			f.reportReplicas(1, catalog.NewDescriptor(successorID, "g", successorStoreIDs))
 		}
 		former := catalog.NewDescriptor(formerID, "g", []uint64{1, 2, 3})
 		f.observeReplica(f.stores[2], &pb.ReplicaSummary{Group: former, ReplicaId: 2, Deleted: true, IsRetired: true})
 		if keepsLog := f.completeRemovals(formerID); successorStoreIDs == nil {
-			require.Empty(t, keepsLog)
+			require.Equal(t, map[uint64]bool{1: true, 2: true, 3: true}, keepsLog)
 			require.EqualValues(t, formerID, f.committed.FindGroup("g").GetConfig().GetGroupId())
 		} else {
 			require.Equal(t, map[uint64]bool{2: len(successorStoreIDs) == 1}, keepsLog)

@@ -101,7 +101,7 @@ func TestRecoveredMetaGroupDestroysOnlyWhatItDeleted(t *testing.T) {
 	f.changeLeader()
 	require.Equal(t, []uint64{late.GroupId}, f.reportReplicas(2, late, shadowed))
 	require.Nil(t, f.committed.FindGroup("late"))
-	require.Equal(t, shadowed.GroupId, f.committed.FindGroup("taken").Config.GroupId)
+	require.Equal(t, shadowed.GroupId, f.committed.FindGroup(shadowed.GetDisplacedName()).Config.GroupId)
 }
 
 // A batch returns when its slowest action ends, so a result from before an election can follow the winner's only report.

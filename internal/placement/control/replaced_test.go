@@ -17,7 +17,6 @@ import (
 // newReplacementFixture returns the configuration of a group on the stores 1 to 3, at cluster version 4.
 func newReplacementFixture(t *testing.T) (*recoveryFixture, *pb.Descriptor) {
 	f := newRecoveryFixture(catalog.NewDescriptor(catalog.MetaGroupID, catalog.MetaGroupName, []uint64{1, 2, 3}))
-	f.activeVersion = pb.ClusterVersion4
 	groupID, err := f.CreateGroup("g", 3)
 	require.NoError(t, err)
 	return f, f.GetConfig(groupID)
@@ -155,7 +154,6 @@ func TestRecoveredCatalogListsAReplacedGroupUnderAFreeDisplacedName(t *testing.T
 	former, successor := catalog.NewDescriptor(2, "g", stores), catalog.NewDescriptor(3, "g", stores)
 	for _, isNameTaken := range []bool{false, true} {
 		f, expectedName := newRecoveryFixture(catalog.NewMetaDescriptor(1, 1)), "g.displaced-2"
-		f.activeVersion = pb.ClusterVersion4
 		if isNameTaken {
 			f.reportReplicas(1, successor, catalog.NewDescriptor(4, expectedName, stores))
 			f.AdoptFormerGroups([]*pb.Descriptor{former})
@@ -173,7 +171,6 @@ func TestRecoveredCatalogListsAReplacedGroupUnderAFreeDisplacedName(t *testing.T
 // recoverInOtherGeneration returns the configuration, on the stores 1 to 3, that recoveryCount recoveries in generation 1 make of former.
 func recoverInOtherGeneration(t *testing.T, former *pb.Descriptor, recoveryCount int) *pb.Descriptor {
 	f, groupID := newRecoveryFixture(catalog.NewMetaDescriptor(1, 1)), former.GroupId
-	f.activeVersion = pb.ClusterVersion4
 	f.reportReplicas(1, former)
 	for range recoveryCount {
 		groupID = f.replaceGroup(t, groupID, 10)
@@ -186,9 +183,7 @@ func recoverInOtherGeneration(t *testing.T, former *pb.Descriptor, recoveryCount
 // adoptInOrder returns the catalog of generation 3 after the reports of former and then of successor.
 func adoptInOrder(former, successor *pb.Descriptor) *recoveryFixture {
 	f := newRecoveryFixture(catalog.NewMetaDescriptor(3, 1))
-	f.activeVersion = pb.ClusterVersion4
 	f.reportReplicas(2, former)
-	f.stores[1].status.ClusterVersion = pb.ClusterVersion4
 	f.observeReplica(f.stores[1], &pb.ReplicaSummary{Group: successor, ReplicaId: 1})
 	f.reportReplicas(1, successor)
 	return f
@@ -258,7 +253,7 @@ func checkLostStoreScan(t *testing.T, formerID uint64) {
 	}
 }
 
-func TestReplacedGroupIsListedBeforeARecoveredCatalogReachesVersion4(t *testing.T) {
+func TestReplacedGroupIsListedBeforeTheFirstSweepOfARecoveredCatalog(t *testing.T) {
 	stores := []uint64{1, 2, 3}
 	former, successor := catalog.NewDescriptor(2, "g", stores), catalog.NewDescriptor(catalog.GenerationStride, "g", stores)
 	for name, request := range map[string]*metapb.ReportRequest{
@@ -269,33 +264,10 @@ func TestReplacedGroupIsListedBeforeARecoveredCatalogReachesVersion4(t *testing.
 			f := newRecoveryFixture(catalog.NewMetaDescriptor(2, 1))
 			f.reportReplicas(1, successor)
 			request.Status = f.stores[2].status
-			request.Status.RequiredVersion, request.Status.ClusterVersion = pb.ClusterVersion4, pb.ClusterVersion3
 			f.Report(request, f.now)
 			require.False(t, f.IsDeleted(former.GroupId))
-			f.stores[3].status.ClusterVersion = pb.ClusterVersion3
 			f.observeReplica(f.stores[3], &pb.ReplicaSummary{Group: former, ReplicaId: 3})
 			require.True(t, f.isRetired(former.GroupId))
 		})
 	}
-}
-
-func TestRetirementWaitsUntilAReturningStoreHasFormat4(t *testing.T) {
-	f, former := newReplacementFixture(t)
-	f.replaceGroup(t, former.GroupId, 10)
-	f.requiredVersion, f.stores[3].status.RequiredVersion = pb.ClusterVersion4, pb.ClusterVersion3
-	f.observeReplica(f.stores[3], &pb.ReplicaSummary{Group: former, ReplicaId: 3})
-	require.Empty(t, f.completeRemovals(former.GroupId))
-	f.stores[3].status.RequiredVersion = pb.ClusterVersion4
-	require.Equal(t, map[uint64]bool{3: true}, f.completeRemovals(former.GroupId))
-}
-
-func TestAdoptionFailsWhileAFormerGroupCannotGetItsDisplacedName(t *testing.T) {
-	f, stores := newRecoveryFixture(catalog.NewMetaDescriptor(1, 1)), []uint64{1, 2, 3}
-	f.reportReplicas(1, catalog.NewDescriptor(3, "g", stores))
-	configs := []*pb.Descriptor{catalog.NewDescriptor(2, "g", stores), {GroupId: 4}}
-	f.AdoptFormerGroups(configs)
-	require.Equal(t, api.Code_CODE_UNAVAILABLE, api.GetCode(f.CheckAdopted(configs)))
-	f.activeVersion = pb.ClusterVersion4
-	f.AdoptFormerGroups(configs)
-	require.NoError(t, f.CheckAdopted(configs))
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
@@ -107,9 +106,6 @@ func TestZipfWritesSpreadWithoutOscillation(t *testing.T) {
 func TestBalancingLeavesMovedGroupsAloneForAnHour(t *testing.T) {
 	t.Parallel()
 	s := newDiskSimulation(t, 100, 100, 100, 100)
-	for _, node := range s.nodes {
-		node.status.SupportedVersion, node.status.RequiredVersion = pb.ClusterVersion3, pb.ClusterVersion3
-	}
 	groupIDs := s.createGroups(24)
 	s.run(5 * time.Second)
 	receiver := s.nodes[0].status

@@ -46,7 +46,7 @@ func startMember(t *testing.T) *testMember {
 	m := &testMember{t: t, appliedIndex: 1}
 	// No entry is evicted, so the log never reads its store.
 	log := new(logstore.Store).NewLog(2, 1)
-	log.Restore(logstore.Position{Index: 1, Term: 1}, &pb.Checkpoint{}, nil)
+	log.Restore(logstore.Position{Index: 1, Term: 1}, &pb.Checkpoint{})
 	log.SetHardState(1, 0, 1)
 	descriptor := &pb.Descriptor{Members: []*pb.Member{{ReplicaId: 1}, {ReplicaId: 2}, {ReplicaId: 3}}, NextReplicaId: 4}
 	m.Group = New(&Shared{Logger: slog.New(slog.NewTextHandler(&m.logText, nil))}, m, log, descriptor, 1)

@@ -16,7 +16,7 @@ func createRecordFile(t *testing.T) (*Directory, []byte) {
 	d, err := Open(vfs.NewMem(), "/data", "", nil)
 	require.NoError(t, err)
 	require.NoError(t, d.UpdateRecord(func(r *Record) {
-		*r = Record{FormatVersion: pb.ClusterVersion3, StoreID: 1234, ClusterID: 56, HasMainStore: true, IsCopy: true, ConfirmedBy: []uint64{7}}
+		*r = Record{FormatVersion: pb.ClusterVersion4, ClusterVersion: pb.ClusterVersion4, StoreID: 1234, ClusterID: 56, HasMainStore: true, IsCopy: true, ConfirmedBy: []uint64{7}}
 	}))
 	data, err := d.ReadFile(RecordFileName)
 	require.NoError(t, err)

@@ -113,7 +113,7 @@ func (k *keptStore) measureFill() {
 	var creations []*Write
 	for groupID := range uint64(*keptGroupCount) {
 		log := k.store.NewLog(groupID+1, 1)
-		log.Restore(Position{Index: 1, Term: 1}, makeCheckpoint(1), nil)
+		log.Restore(Position{Index: 1, Term: 1}, makeCheckpoint(1))
 		k.logs, creations = append(k.logs, log), append(creations, log.TakeWrite())
 	}
 	require.NoError(k.b, k.store.Commit(creations...))

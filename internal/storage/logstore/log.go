@@ -275,14 +275,11 @@ func (l *Log) sumRecordBytes(index, recordCount uint64) (sizeBytes uint64, err e
 
 // Restore replaces the whole log with a snapshot. The stored key records stay,
 // since they describe committed entries; keys are the later ones.
-func (l *Log) Restore(base Position, checkpoint *pb.Checkpoint, keys []*pb.KeyRecord) {
+func (l *Log) Restore(base Position, checkpoint *pb.Checkpoint) {
 	l.dropEntries(l.base, l.last)
 	l.last, l.lastTermIndex, l.commitTrackers = base, 0, nil
 	l.state.Commit = base.Index
 	l.setBase(base, base.NextOffset, 0, checkpoint)
-	for _, record := range keys {
-		l.PutKey(record)
-	}
 }
 
 func (l *Log) setBase(base Position, firstOffset, skippedBytes uint64, checkpoint *pb.Checkpoint) {

@@ -16,7 +16,7 @@ func TestAbandonedCopyOmitsItsPendingEntries(t *testing.T) {
 		store, err := Open(Config{FS: vfs.NewMem(), Directory: "db", BootID: 1, Logger: slog.New(slog.DiscardHandler), DisableMaintenance: true})
 		require.NoError(t, err)
 		log := store.NewLog(2, 1)
-		log.Restore(Position{Index: 1, Term: 1}, &pb.Checkpoint{AppliedIndex: 1}, nil)
+		log.Restore(Position{Index: 1, Term: 1}, &pb.Checkpoint{AppliedIndex: 1})
 		for count := range uint64(4) {
 			require.NoError(t, log.Append([]*RaftEntry{NewRaftEntry(count+2, 1, nil)}))
 			if count < committedCount {

@@ -27,7 +27,7 @@ type manifestFixture struct {
 
 func openManifestStore(fs vfs.FS, isReadOnly bool) (*Store, error) {
 	return Open(Config{
-		FS: fs, Directory: dataDirectory, BootID: rand.Uint64(), ReadOnly: isReadOnly, Logger: slog.New(slog.DiscardHandler),
+		FS: fs, Directory: dataDirectory, BootID: rand.Uint64(), ReadOnly: isReadOnly, DisableMaintenance: true, Logger: slog.New(slog.DiscardHandler),
 	})
 }
 

@@ -94,7 +94,7 @@ func TestStartRecordsTheManifestLengthOfAnEarlierFormat(t *testing.T) {
 	require.EqualValues(t, len(content), synced.lengthBytes)
 }
 
-// keepWALs runs one start that, as on a full disk, adds a WAL and changes no other file.
+// keepWALs runs one start that, as on a full disk, adds a WAL and changes no other file of Pebble.
 func (f *manifestFixture) keepWALs(fs *vfs.MemFS) {
 	started := &manifestFixture{t: f.t, fs: vfs.NewMem(), keyCount: f.keyCount}
 	_, err := vfs.Clone(fs, started.fs, testStoreDirectory, testStoreDirectory)
@@ -103,7 +103,13 @@ func (f *manifestFixture) keepWALs(fs *vfs.MemFS) {
 	require.NoError(f.t, started.store.Close())
 	f.keyCount = started.keyCount
 	paths := listWALPaths(f.t, started.fs)
-	require.NoError(f.t, vfs.CopyAcrossFS(started.fs, paths[len(paths)-1], fs, paths[len(paths)-1]))
+	names, err := started.fs.List(testStoreDirectory)
+	require.NoError(f.t, err)
+	for _, name := range names {
+		if path := fs.PathJoin(testStoreDirectory, name); path == paths[len(paths)-1] || strings.HasPrefix(name, "segment-") || name == "log-tail" {
+			require.NoError(f.t, vfs.CopyAcrossFS(started.fs, path, fs, path))
+		}
+	}
 }
 
 func listWALPaths(t *testing.T, fs vfs.FS) (paths []string) {

@@ -172,7 +172,7 @@ func restoreSnapshot(log *Log, model *modelLog, base Position) {
 	if model.keys == nil {
 		model.keys = map[byte]uint64{}
 	}
-	log.Restore(base, makeCheckpoint(base.Index), nil)
+	log.Restore(base, makeCheckpoint(base.Index))
 }
 
 func (n *testNode) appendEntries(log *Log, model *modelLog, c command) {

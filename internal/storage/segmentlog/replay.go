@@ -130,7 +130,8 @@ func (r *replay) replaySegment(s *segment, offset int64) error {
 		case frame.frameBytes > 0:
 			followsTail, offset = true, offset+frame.frameBytes
 		default:
-			followsTail, offset = false, findHeader(file, seed, offset, s.sizeBytes)
+			followsTail = false
+			offset = findHeader(file, seed, offset, s.sizeBytes)
 		}
 		if err != nil {
 			return err
