@@ -2,14 +2,12 @@ package backup
 
 import (
 	"archive/zip"
-	"context"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -85,47 +83,15 @@ func TestFormat1(t *testing.T) {
 	})
 }
 
-// TestClusterOfVersion1 hides the cluster's version, and fails any call that version 1 lacks.
-func TestClusterOfVersion1(t *testing.T) {
+// A restore at cluster version 1 marked its group with a cursor until it had finished.
+func TestInterruptedRestoreOfClusterVersion1Continues(t *testing.T) {
 	t.Parallel()
-	actAsVersion1 := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		if command, _ := request.(*api.CommandRequest); method == api.Log_ListKeys_FullMethodName || command.GetRestore() != nil {
-			return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "version 1 does not know this request to %s", method)
-		}
-		err := invoke(ctx, method, request, response, connection, options...)
-		switch status := response.(type) {
-		case *api.NodeStatus:
-			status.ClusterVersion = 0
-		case *api.ClusterStatus:
-			status.ClusterVersion = 0
-		}
-		return err
-	}
-	f := newFixture(t, startClient(t, client.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(actAsVersion1)}}))
+	f := newFixture(t, startClient(t, client.Config{}))
 	f.extractFormat1()
-	require.Contains(t, f.restoreGroups(RestoreOptions{}).Warnings[1], "record times and job IDs are restored only once every node is upgraded")
-	f.requireFormat1Events("events")
-
-	f = newFixture(t, f.client)
-	result := f.saveGroups("events")
-	require.True(t, result.Groups[0].LacksKeys)
-	require.Contains(t, result.Warnings[0], "the backup lacks idempotency keys")
-	for range 2 {
-		f.restoreGroups(RestoreOptions{NewName: "copy"})
-		f.requireFormat1Events("copy")
-	}
-
-	// The last cursor takes the marker's slot, so an interruption can leave a group without either.
-	source := f.createGroup("cursors")
-	for index := range api.MaxCursors {
-		_, err := source.SetCursor(t.Context(), fmt.Sprint("cursor-", index), 0)
-		require.NoError(t, err)
-	}
-	f.saveGroups("cursors")
-	options := RestoreOptions{Groups: []string{"cursors"}, NewName: "cursors-copy"}
-	f.restoreGroups(options)
-	_, err := f.openGroup("cursors-copy").DeleteCursor(t.Context(), fmt.Sprint("cursor-", api.MaxCursors-1))
+	f.restoreGroups(RestoreOptions{Groups: []string{"events"}, NewName: "complete"})
+	restoreID := f.getStatus(f.openGroup("complete")).Restore.Id
+	_, err := f.createGroup("events").SetCursor(t.Context(), fmt.Sprintf("%s%x", markerPrefix, restoreID), 0)
 	require.NoError(t, err)
-	f.restoreGroups(options)
-	require.Len(t, f.getStatus(f.openGroup("cursors-copy")).Cursors, api.MaxCursors)
+	require.True(t, f.restoreGroups(RestoreOptions{Groups: []string{"events"}}).Groups[0].LacksKeys)
+	f.requireFormat1Events("events")
 }

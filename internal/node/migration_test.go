@@ -304,15 +304,20 @@ func TestPowerLossAtEveryOperationOfAMigrationOnAFullDisk(t *testing.T) {
 
 		for _, image := range images {
 			n.baseFS = image
-			if files := n.readFiles(); slices.Equal(files[identity.RecordFileName], formerFiles[identity.RecordFileName]) && !strings.HasSuffix(t.Name(), "format4.zip") {
-				for _, files := range []map[string][]byte{files, formerFiles} {
+			if files, former := n.readFiles(), maps.Clone(formerFiles); slices.Equal(files[identity.RecordFileName], former[identity.RecordFileName]) && !strings.HasSuffix(t.Name(), "format4.zip") {
+				for _, files := range []map[string][]byte{files, former} {
 					maps.DeleteFunc(files, func(name string, _ []byte) bool {
 						return strings.HasPrefix(name, "ballast") || strings.HasSuffix(name, ".tmp")
 					})
 				}
-				require.True(t, maps.EqualFunc(files, formerFiles, slices.Equal), "the former release can open this image")
+				require.True(t, maps.EqualFunc(files, former, slices.Equal), "the record is the first file to change")
 			}
-			n.startWithFreeBytes(0)
+			// Format 1 has no ballast for a second start, so the room of its only one stays free.
+			var freeBytes int64
+			if _, err := image.Stat("/data/ballast"); err != nil && formerFiles["ballast.start"] == nil {
+				freeBytes = int64(len(formerFiles["ballast"]))
+			}
+			n.startWithFreeBytes(freeBytes)
 			require.Equal(t, storeID, n.StoreID())
 			require.EqualValues(t, pb.MinClusterVersion, n.GetClusterVersion())
 			require.True(t, n.directory.GetRecord().IsCopy)

@@ -76,11 +76,13 @@ func TestRecoveredMetaGroupKeepsRetiredReplicas(t *testing.T) {
 		}
 		former := catalog.NewDescriptor(formerID, "g", []uint64{1, 2, 3})
 		f.observeReplica(f.stores[2], &pb.ReplicaSummary{Group: former, ReplicaId: 2, Deleted: true, IsRetired: true})
-		if keepsLog := f.completeRemovals(formerID); successorStoreIDs == nil {
-			require.Equal(t, map[uint64]bool{1: true, 2: true, 3: true}, keepsLog)
+		expected := map[uint64]bool{1: true, 2: true, 3: true}
+		if len(successorStoreIDs) == 1 {
+			expected = map[uint64]bool{2: true} // The successor's recovery is incomplete, so the group is not listed.
+		}
+		require.Equal(t, expected, f.completeRemovals(formerID))
+		if successorStoreIDs == nil {
 			require.EqualValues(t, formerID, f.committed.FindGroup("g").GetConfig().GetGroupId())
-		} else {
-			require.Equal(t, map[uint64]bool{2: len(successorStoreIDs) == 1}, keepsLog)
 		}
 	}
 }
