@@ -94,7 +94,7 @@ func (c *Client) OpenGroups(ctx context.Context, names []string) ([]*Group, erro
 }
 
 // CreateGroup creates a group with 3 or 5 replicas; 0 means 3. If the group
-// exists, CreateGroup opens it.
+// exists, CreateGroup opens it, or fails with CODE_CONFLICT if it has fewer replicas.
 func (c *Client) CreateGroup(ctx context.Context, name string, replicaCount int) (*Group, error) {
 	return getFirst(c.CreateGroups(ctx, []string{name}, replicaCount))
 }

@@ -11,6 +11,19 @@ import (
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
+func TestCreationRefusesAnExistingGroupWithFewerReplicas(t *testing.T) {
+	t.Parallel()
+	sh, _ := startCluster(t, devcluster.Config{NodeCount: 5})
+	sh.run("group", "create", "three")
+	sh.requireFailure(`group "three" exists with 3 replicas, not 5.*group set three --replicas 5`, "group", "create", "three", "five", "--replicas=5")
+	require.Len(t, sh.getGroupStatus("three").Replicas, 3)
+	require.Len(t, sh.getGroupStatus("five").Replicas, 5)
+	require.NotContains(t, sh.run("group", "create", "five", "--replicas=5")+sh.run("group", "create", "three", "five"), "keeps")
+	require.Contains(t, sh.run("group", "create", "five", "--replicas=3"), "keeps its 5 replicas")
+	sh.run("group", "set", "three", "--replicas=5")
+	sh.run("group", "create", "three", "--replicas=5")
+}
+
 func TestCommandsOnManyGroups(t *testing.T) {
 	t.Parallel()
 	sh, _ := startCluster(t, devcluster.Config{NodeCount: 5})

@@ -65,8 +65,11 @@ func newGroupCreateCommand(options *globalOptions) *cobra.Command {
 					return err
 				}
 				for _, group := range groups {
-					route := group.GetRoute()
-					err := s.print(convertRoute(route), "group %s (ID %d) is on %s", group.Name(), group.ID(), strings.Join(route.GetReplicas(), ","))
+					route, note := group.GetRoute(), ""
+					if command.Flags().Changed("replicas") && int(route.ReplicaCount) > replicaCount {
+						note = fmt.Sprintf(" and keeps its %d replicas", route.ReplicaCount)
+					}
+					err := s.print(convertRoute(route), "group %s (ID %d) is on %s%s", group.Name(), group.ID(), strings.Join(route.GetReplicas(), ","), note)
 					if err != nil {
 						return err
 					}
@@ -75,7 +78,7 @@ func newGroupCreateCommand(options *globalOptions) *cobra.Command {
 			})
 		},
 	}
-	command.Flags().IntVar(&replicaCount, "replicas", 3, "3 or 5")
+	command.Flags().IntVar(&replicaCount, "replicas", 3, "3 or 5; an existing group with fewer is an error")
 	return command
 }
 

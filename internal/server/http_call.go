@@ -59,7 +59,7 @@ func newCall(current *instance, w http.ResponseWriter, r *http.Request) (*call, 
 }
 
 // authorize applies the rule of the equivalent gRPC method, and then rejects
-// invalid and unknown parameters: a misspelled expected_offset must not turn a
+// invalid and unknown parameters, and any in a body: a misspelled expected_offset must not turn a
 // conditional append into an unconditional one.
 func (c *call) authorize(method string, request any) error {
 	c.method, c.message = method, request
@@ -68,6 +68,10 @@ func (c *call) authorize(method string, request any) error {
 	}
 	for name := range c.unparsed {
 		c.recordParseError("unknown query parameter %.100q", name)
+	}
+	// Some clients always send an empty JSON object.
+	if sizeBytes := c.request.ContentLength; c.request.Method != http.MethodGet && method != api.Log_Append_FullMethodName && (sizeBytes < 0 || sizeBytes > int64(len("{}"))) {
+		c.recordParseError("the request must have no body: its parameters go in the query string")
 	}
 	if c.parseError == nil && isDestructive(request) {
 		c.request = c.request.WithContext(c.server.auditStart(c.request.Context(), method, request))

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -61,6 +62,40 @@ func TestDeletionBehindAStalledLogUndoesNoLaterCreation(t *testing.T) {
 		assert.NoError(t, err)
 	}()
 	require.Equal(t, true, c.send("DELETE", c.addresses[0], "/v1/groups/g", nil).requireRefusal(http.StatusServiceUnavailable, "unavailable")["superseded"])
+}
+
+func TestNoWriteReachesTheSuccessorOfItsPinnedGroup(t *testing.T) {
+	t.Parallel()
+	c := startClusterAtLatestVersion(t, Config{})
+	formerID := fmt.Sprint("group_id=", c.send("PUT", c.addresses[0], "/v1/groups/g", nil).requireJSON(http.StatusOK)["group_id"])
+	c.send("DELETE", c.addresses[0], "/v1/groups/g", nil).requireStatus(http.StatusOK)
+	leader, _ := c.createGroup(c.addresses[0], "g")
+	c.appendRecord(leader, "g", []byte("x"))
+	expected := c.send("PUT", leader, "/v1/groups/g/cursors/c?offset=1", nil).requireJSON(http.StatusOK)
+	for _, route := range []string{
+		"DELETE ?force&", "POST /records?", "POST /truncate?before=1&", "PUT /cursors/c?offset=0&rewind&", "DELETE /cursors/c?", "POST /fence?", "POST /seal?", "PUT /retention?max_bytes=9&",
+	} {
+		method, suffix, _ := strings.Cut(route, " ")
+		for _, address := range c.addresses {
+			c.send(method, address, "/v1/groups/g"+suffix+formerID, nil).requireRefusal(http.StatusNotFound, "group_not_found")
+		}
+		if suffix != "/records?" {
+			c.send(method, leader, "/v1/groups/g"+suffix, strings.NewReader(formerID)).requireRefusal(http.StatusBadRequest, "invalid_argument")
+		}
+	}
+	actual := c.send("GET", leader, "/v1/groups/g", nil).requireJSON(http.StatusOK)
+	for _, field := range []string{"group_id", "first_offset", "next_offset", "cursors", "epoch", "sealed", "retention"} {
+		require.Equal(t, expected[field], actual[field], field)
+	}
+}
+
+func TestHTTPCreationIgnoresNoReplicaCount(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, Config{})
+	address := c.addresses[0]
+	c.send("PUT", address, "/v1/groups/g", strings.NewReader(`{"replicas": 5}`)).requireRefusal(http.StatusBadRequest, "invalid_argument")
+	require.EqualValues(t, 3, c.send("PUT", address, "/v1/groups/g", strings.NewReader("{}")).requireJSON(http.StatusOK)["replica_count"])
+	require.Contains(t, c.send("PUT", address, "/v1/groups/g?replicas=5", nil).requireRefusal(http.StatusConflict, "conflict")["message"], "exists with 3 replicas")
 }
 
 func TestDelayedHTTPRequestUndoesNoLaterCreationOrDeletion(t *testing.T) {

@@ -108,10 +108,6 @@ func handleSeal(c *call) error {
 }
 
 func handleSetRetention(c *call) error {
-	if c.request.ContentLength != 0 {
-		// Ignoring a policy sent as the body would silently reset the retention.
-		c.recordParseError("retention is set with query parameters; the request must have no body")
-	}
 	return c.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_SetRetention{SetRetention: &api.Retention{
 		UseClusterDefault: c.parseBool("use_cluster_default"),
 		TruncateConsumed:  c.parseBool("truncate_consumed"),

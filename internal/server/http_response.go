@@ -113,7 +113,7 @@ func encodeSnapshot(snapshot *api.Snapshot) object {
 }
 
 func encodeRoute(route *api.Route) object {
-	return object{"group": route.Group, "group_id": route.GroupId, "leader": route.Leader, "replicas": encodeAddresses(route.Replicas)}
+	return object{"group": route.Group, "group_id": route.GroupId, "leader": route.Leader, "replicas": encodeAddresses(route.Replicas), "replica_count": route.ReplicaCount}
 }
 
 // encodeAddresses encodes an empty list as [] rather than null.
