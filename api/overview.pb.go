@@ -33,8 +33,9 @@ type Overview struct {
 	Collector string `protobuf:"bytes,3,opt,name=collector,proto3" json:"collector,omitempty"`
 	// The most severe first.
 	Findings []*Finding `protobuf:"bytes,4,rep,name=findings,proto3" json:"findings,omitempty"`
-	// The live nodes whose groups and requests are missing below, because they did not answer or run an earlier release.
-	SilentNodes   []string     `protobuf:"bytes,5,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	// The live nodes whose groups and requests are missing below, because they did not answer.
+	SilentNodes []string `protobuf:"bytes,5,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	// Always empty.
 	OutdatedNodes []string     `protobuf:"bytes,6,rep,name=outdated_nodes,json=outdatedNodes,proto3" json:"outdated_nodes,omitempty"`
 	Traffic       *Traffic     `protobuf:"bytes,7,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	LargestGroups []*GroupLoad `protobuf:"bytes,8,rep,name=largest_groups,json=largestGroups,proto3" json:"largest_groups,omitempty"`
@@ -50,8 +51,15 @@ type Overview struct {
 	// The groups with GroupStatus.retention_suspended, and the first few of their names.
 	RetentionSuspendedGroupCount uint64   `protobuf:"varint,20,opt,name=retention_suspended_group_count,json=retentionSuspendedGroupCount,proto3" json:"retention_suspended_group_count,omitempty"`
 	RetentionSuspendedGroups     []string `protobuf:"bytes,21,rep,name=retention_suspended_groups,json=retentionSuspendedGroups,proto3" json:"retention_suspended_groups,omitempty"`
-	unknownFields                protoimpl.UnknownFields
-	sizeCache                    protoimpl.SizeCache
+	// Each of the next three makes some figures lower bounds, so that 0 means unknown.
+	// The nodes that are down or silent. Imports, failed writes and latencies omit their requests.
+	OmittedNodeCount uint64 `protobuf:"varint,22,opt,name=omitted_node_count,json=omittedNodeCount,proto3" json:"omitted_node_count,omitempty"`
+	// The write rates, catch_ups and consumers may omit groups, because some are unavailable or a node is silent.
+	OmitsGroups bool `protobuf:"varint,23,opt,name=omits_groups,json=omitsGroups,proto3" json:"omits_groups,omitempty"`
+	// The group counts of ClusterStatus may omit groups without a reachable replica, because no meta leader has answered.
+	OmitsGroupCounts bool `protobuf:"varint,24,opt,name=omits_group_counts,json=omitsGroupCounts,proto3" json:"omits_group_counts,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -196,6 +204,27 @@ func (x *Overview) GetRetentionSuspendedGroups() []string {
 	return nil
 }
 
+func (x *Overview) GetOmittedNodeCount() uint64 {
+	if x != nil {
+		return x.OmittedNodeCount
+	}
+	return 0
+}
+
+func (x *Overview) GetOmitsGroups() bool {
+	if x != nil {
+		return x.OmitsGroups
+	}
+	return false
+}
+
+func (x *Overview) GetOmitsGroupCounts() bool {
+	if x != nil {
+		return x.OmitsGroupCounts
+	}
+	return false
+}
+
 // Finding is one condition that needs attention. Its texts name no group.
 type Finding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -287,7 +316,7 @@ type Traffic struct {
 	// Since the start of each node.
 	ImportedBytes       uint64 `protobuf:"varint,4,opt,name=imported_bytes,json=importedBytes,proto3" json:"imported_bytes,omitempty"`
 	ImportedRecordCount uint64 `protobuf:"varint,5,opt,name=imported_record_count,json=importedRecordCount,proto3" json:"imported_record_count,omitempty"`
-	// Failed attempts to append or upload, without redirects to a leader.
+	// Failed requests to append or upload, without redirects to a leader. Each retry of a client counts.
 	FailedWrites  []*FailureCount `protobuf:"bytes,6,rep,name=failed_writes,json=failedWrites,proto3" json:"failed_writes,omitempty"`
 	Latencies     []*Latency      `protobuf:"bytes,7,rep,name=latencies,proto3" json:"latencies,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -688,7 +717,7 @@ type ReplicaOverview struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Group   string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// "leader", "follower" or "learner".
+	// "leader", "follower" or "learner", or "unknown" if no replica of the group answers.
 	Role string `protobuf:"bytes,3,opt,name=role,proto3" json:"role,omitempty"`
 	// Empty for a healthy replica.
 	Problem string `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
@@ -972,8 +1001,10 @@ type GroupOverview struct {
 	NextStep string             `protobuf:"bytes,4,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
 	Replicas []*ReplicaOverview `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// From the leader, or else from the replica with the most records.
-	Cursors       []*CursorLag `protobuf:"bytes,6,rep,name=cursors,proto3" json:"cursors,omitempty"`
-	TimeUnixMs    int64        `protobuf:"varint,7,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	Cursors    []*CursorLag `protobuf:"bytes,6,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	TimeUnixMs int64        `protobuf:"varint,7,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
+	// No replica has told the cursors and the rates.
+	OmitsCursors  bool `protobuf:"varint,8,opt,name=omits_cursors,json=omitsCursors,proto3" json:"omits_cursors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1057,12 +1088,19 @@ func (x *GroupOverview) GetTimeUnixMs() int64 {
 	return 0
 }
 
+func (x *GroupOverview) GetOmitsCursors() bool {
+	if x != nil {
+		return x.OmitsCursors
+	}
+	return false
+}
+
 var File_api_overview_proto protoreflect.FileDescriptor
 
 const file_api_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/overview.proto\x12\n" +
-	"sidelog.v1\"\xbc\x06\n" +
+	"sidelog.v1\"\xbb\a\n" +
 	"\bOverview\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -1081,7 +1119,10 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x15damaged_replica_count\x18\r \x01(\x04R\x13damagedReplicaCount\x125\n" +
 	"\tconsumers\x18\x0e \x01(\v2\x17.sidelog.v1.ConsumerLagR\tconsumers\x12E\n" +
 	"\x1fretention_suspended_group_count\x18\x14 \x01(\x04R\x1cretentionSuspendedGroupCount\x12<\n" +
-	"\x1aretention_suspended_groups\x18\x15 \x03(\tR\x18retentionSuspendedGroups\"\x88\x01\n" +
+	"\x1aretention_suspended_groups\x18\x15 \x03(\tR\x18retentionSuspendedGroups\x12,\n" +
+	"\x12omitted_node_count\x18\x16 \x01(\x04R\x10omittedNodeCount\x12!\n" +
+	"\fomits_groups\x18\x17 \x01(\bR\vomitsGroups\x12,\n" +
+	"\x12omits_group_counts\x18\x18 \x01(\bR\x10omitsGroupCounts\"\x88\x01\n" +
 	"\aFinding\x12\x1a\n" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
@@ -1150,7 +1191,7 @@ const file_api_overview_proto_rawDesc = "" +
 	"\n" +
 	"lag_age_ms\x18\x06 \x01(\x04R\blagAgeMs\x12*\n" +
 	"\x11lost_record_count\x18\a \x01(\x04R\x0flostRecordCount\x12\x1c\n" +
-	"\testimated\x18\b \x01(\bR\testimated\"\x93\x02\n" +
+	"\testimated\x18\b \x01(\bR\testimated\"\xb8\x02\n" +
 	"\rGroupOverview\x12)\n" +
 	"\x04load\x18\x01 \x01(\v2\x15.sidelog.v1.GroupLoadR\x04load\x12\x16\n" +
 	"\x06health\x18\x02 \x01(\tR\x06health\x12\x16\n" +
@@ -1159,7 +1200,8 @@ const file_api_overview_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x1b.sidelog.v1.ReplicaOverviewR\breplicas\x12/\n" +
 	"\acursors\x18\x06 \x03(\v2\x15.sidelog.v1.CursorLagR\acursors\x12 \n" +
 	"\ftime_unix_ms\x18\a \x01(\x03R\n" +
-	"timeUnixMsB Z\x1egithub.com/milvale/sidelog/apib\x06proto3"
+	"timeUnixMs\x12#\n" +
+	"\romits_cursors\x18\b \x01(\bR\fomitsCursorsB Z\x1egithub.com/milvale/sidelog/apib\x06proto3"
 
 var (
 	file_api_overview_proto_rawDescOnce sync.Once

@@ -34,6 +34,9 @@ func (m *Overview) CloneVT() *Overview {
 	r.DamagedReplicaCount = m.DamagedReplicaCount
 	r.Consumers = m.Consumers.CloneVT()
 	r.RetentionSuspendedGroupCount = m.RetentionSuspendedGroupCount
+	r.OmittedNodeCount = m.OmittedNodeCount
+	r.OmitsGroups = m.OmitsGroups
+	r.OmitsGroupCounts = m.OmitsGroupCounts
 	if rhs := m.Findings; rhs != nil {
 		tmpContainer := make([]*Finding, len(rhs))
 		for k, v := range rhs {
@@ -334,6 +337,7 @@ func (m *GroupOverview) CloneVT() *GroupOverview {
 	r.Reason = m.Reason
 	r.NextStep = m.NextStep
 	r.TimeUnixMs = m.TimeUnixMs
+	r.OmitsCursors = m.OmitsCursors
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaOverview, len(rhs))
 		for k, v := range rhs {
@@ -514,6 +518,15 @@ func (this *Overview) EqualVT(that *Overview) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.OmittedNodeCount != that.OmittedNodeCount {
+		return false
+	}
+	if this.OmitsGroups != that.OmitsGroups {
+		return false
+	}
+	if this.OmitsGroupCounts != that.OmitsGroupCounts {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -934,6 +947,9 @@ func (this *GroupOverview) EqualVT(that *GroupOverview) bool {
 	if this.TimeUnixMs != that.TimeUnixMs {
 		return false
 	}
+	if this.OmitsCursors != that.OmitsCursors {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -973,6 +989,37 @@ func (m *Overview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitsGroupCounts {
+		i--
+		if m.OmitsGroupCounts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.OmitsGroups {
+		i--
+		if m.OmitsGroups {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.OmittedNodeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OmittedNodeCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.RetentionSuspendedGroups) > 0 {
 		for iNdEx := len(m.RetentionSuspendedGroups) - 1; iNdEx >= 0; iNdEx-- {
@@ -1798,6 +1845,16 @@ func (m *GroupOverview) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmitsCursors {
+		i--
+		if m.OmitsCursors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.TimeUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUnixMs))
 		i--
@@ -1945,6 +2002,15 @@ func (m *Overview) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OmittedNodeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OmittedNodeCount))
+	}
+	if m.OmitsGroups {
+		n += 3
+	}
+	if m.OmitsGroupCounts {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2262,6 +2328,9 @@ func (m *GroupOverview) SizeVT() (n int) {
 	}
 	if m.TimeUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUnixMs))
+	}
+	if m.OmitsCursors {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2789,6 +2858,65 @@ func (m *Overview) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RetentionSuspendedGroups = append(m.RetentionSuspendedGroups, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedNodeCount", wireType)
+			}
+			m.OmittedNodeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedNodeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsGroups", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsGroups = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsGroupCounts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsGroupCounts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4732,6 +4860,26 @@ func (m *GroupOverview) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsCursors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsCursors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5296,6 +5444,65 @@ func (m *Overview) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RetentionSuspendedGroups = append(m.RetentionSuspendedGroups, stringValue)
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedNodeCount", wireType)
+			}
+			m.OmittedNodeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OmittedNodeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsGroups", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsGroups = bool(v != 0)
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsGroupCounts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsGroupCounts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7311,6 +7518,26 @@ func (m *GroupOverview) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsCursors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsCursors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,13 +3,19 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/placement/overview"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
@@ -109,6 +115,71 @@ func TestOverviewNamesUnavailableGroupsWithoutAMetaQuorum(t *testing.T) {
 	require.Contains(t, fetchText(t, survivors[1], "/?group="+expected[0]), `<section id="verdict" class="unavailable">`)
 }
 
+func TestOverviewOfAnOutageCountsEachRefusalOnceAndShowsNoUnknownAsZero(t *testing.T) {
+	t.Parallel()
+	s, cluster := startCluster(t, devcluster.Config{NodeCount: 5})
+	s.run("group", "create", "g")
+	s.run("retention", "set", "--max-age=100h")
+	s.withInput("x").run("append", "g")
+	s.run("cursor", "set", "g", "reader", "0")
+	replicas := s.getGroupStatus("g").Replicas
+	others := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *devcluster.Node) bool { return slices.Contains(replicas, node.Address) })
+	sendAppends := func(node *devcluster.Node, offset uint64, expected api.Code) {
+		var calls sync.WaitGroup
+		calls.Go(func() {
+			request := &api.AppendRequest{Group: "g", Records: []*api.NewRecord{{}}, Options: &api.AppendOptions{ExpectedOffset: &offset}}
+			_, err := api.NewLogClient(devtest.Dial(t, node.Address)).Append(metadata.AppendToOutgoingContext(t.Context(), api.RoutingKey, api.RoutingForward), request)
+			assert.Equal(t, expected, api.GetCode(err))
+		})
+		for _, sizeBytes := range []int{1, sideloadedBytes} {
+			calls.Go(func() {
+				response, err := http.Post(fmt.Sprintf("http://%s/v1/groups/g/records?expected_offset=%d", node.Address, offset), "", strings.NewReader(generateData(1, sizeBytes)))
+				if assert.NoError(t, err) {
+					defer response.Body.Close()
+					body, _ := io.ReadAll(response.Body)
+					assert.Contains(t, string(body), expected.Label())
+				}
+			})
+		}
+		calls.Wait()
+	}
+	waitForFailures := func(expected string) {
+		waitForOverview(t, others[0], "the failed writes are "+expected, func(o *overviewOutput) bool {
+			return overview.FormatFailures(o.Overview.GetTraffic().GetFailedWrites()) == expected
+		})
+	}
+	sendAppends(others[0], 9, api.Code_CODE_OFFSET_MISMATCH)
+	waitForFailures("3 offset_mismatch")
+	waitForMetric(t, others[0], `failed_writes_total{code="offset_mismatch"} 3`)
+
+	// A follower repeats its own attempt until the request's timeout.
+	devtest.KillNodes(t, cluster.FindNode(replicas[0]), cluster.FindNode(replicas[1]))
+	survivor := cluster.FindNode(replicas[2])
+	waitForMetric(t, survivor, "leaders 0")
+	sendAppends(survivor, 1, api.Code_CODE_UNAVAILABLE)
+	waitForMetric(t, survivor, `failed_writes_total{code="unavailable"} 3`)
+	waitForMetric(t, survivor, `failed_writes_total{code="not_leader"} 0`)
+
+	devtest.KillNodes(t, survivor)
+	sendAppends(others[1], 1, api.Code_CODE_UNAVAILABLE)
+	waitForMetric(t, others[1], `failed_writes_total{code="unavailable"} 3`)
+	o := waitForOverview(t, others[0], "the meta group is unavailable", func(o *overviewOutput) bool { return o.findFinding("meta-unavailable") != nil }).Overview
+	require.Equal(t, []any{uint64(3), true, true}, []any{o.OmittedNodeCount, o.OmitsGroups, o.OmitsGroupCounts})
+	via := shell{t: t, addresses: []string{others[0].Address}}
+	text, _, _ := via.tryRun("status")
+	page := fetchText(t, others[0], "/")
+	for _, output := range []string{text, page} {
+		require.Contains(t, output, "none found; unknown for unreachable groups")
+		require.Contains(t, output, "; unknown for 3 unreachable nodes")
+		require.Contains(t, output, "perhaps more without a reachable replica")
+	}
+	require.Regexp(t, `default retention +unknown`, text)
+	require.Contains(t, page, "Consumer lag, records</dt><dd>unknown")
+	require.NotContains(t, page, `<dd class="good">`)
+	waitForMetric(t, others[0], "down_nodes 3")
+	require.NotRegexp(t, `\nsidelog_(cursor_max_lag_[a-z]+|passed_cursors|catch_up_bytes|unavailable_groups) 0\n`, fetchText(t, others[0], "/metrics"))
+}
+
 func TestOverviewShowsTrafficConsumersAndDeadNodes(t *testing.T) {
 	t.Parallel()
 	s, cluster := startCluster(t, devcluster.Config{})
@@ -148,19 +219,4 @@ func TestOverviewShowsTrafficConsumersAndDeadNodes(t *testing.T) {
 		require.Equal(t, status.Address != dead.Address, status.Space != "" || status.SideBytes > 0, "only live nodes have figures: %v", status)
 	}
 	require.Regexp(t, dead.Address+` .* false +\d+( +-){6} `, shell{t: t, addresses: []string{node.Address}}.run("node", "list"))
-}
-
-func TestOverviewBesideTheSecondRelease(t *testing.T) {
-	t.Parallel()
-	s, cluster := startCluster(t, devcluster.Config{Binary: devtest.BuildRelease(t, devtest.SecondRelease)})
-	s.run("group", "create", "g")
-	s.waitForStatusText("groups 1 (0 under-replicated")
-	upgraded := s.findMetaFollower(cluster)
-	require.NoError(t, upgraded.Stop())
-	upgraded.Command[0] = devtest.GetBinary(t)
-	devtest.StartNodes(t, upgraded)
-	output := waitForOverview(t, upgraded, "the cluster is healthy", func(o *overviewOutput) bool { return o.Overview.Verdict == "healthy" })
-	require.Len(t, output.Overview.OutdatedNodes, 2)
-	via := shell{t: t, addresses: []string{upgraded.Address}}
-	require.Len(t, runJSON[api.GroupOverview](via, "status", "g").Replicas, 3)
 }

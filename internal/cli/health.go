@@ -14,7 +14,11 @@ func buildHealthRows(status *api.ClusterStatus) [][]any {
 	if status.GetUnknownGroupCount() > 0 {
 		counts += fmt.Sprintf(", %d not known yet", status.GetUnknownGroupCount())
 	}
-	rows := [][]any{{"groups", fmt.Sprintf("%d (%s)", status.GetGroupCount(), counts)}}
+	groups := fmt.Sprintf("%d (%s)", status.GetGroupCount(), counts)
+	if status.GetOverview().GetOmitsGroupCounts() {
+		groups += ", and perhaps more without a reachable replica"
+	}
+	rows := [][]any{{"groups", groups}}
 	rows = append(rows, []any{"meta group", cmp.Or(status.GetMetaGroup().GetReason(), "healthy")})
 	// Only a meta leader knows the zone violations, and whether a verification has ever run.
 	if status.GetMetaLeader() != "" {

@@ -12,13 +12,10 @@ import (
 )
 
 // fetchOverview polls until a meta leader answers, a meta majority is unreachable or ctx ends, and returns
-// the last status. The status from a node of an earlier release has no overview.
+// the last status.
 func fetchOverview(ctx context.Context, s *session) (lastStatus *api.ClusterStatus, err error) {
 	err = pollUntil(ctx, func() (bool, error) {
 		status, err := s.client.GetOverview(ctx)
-		if api.GetCode(err) == api.Code_CODE_UPGRADE_REQUIRED {
-			status, err = s.client.GetClusterStatus(ctx)
-		}
 		if err != nil {
 			return false, err
 		}
@@ -32,9 +29,6 @@ func fetchOverview(ctx context.Context, s *session) (lastStatus *api.ClusterStat
 }
 
 func buildVerdictRows(o *api.Overview) [][]any {
-	if o == nil {
-		return nil
-	}
 	rows := [][]any{{"verdict", fmt.Sprintf("%s at %s, collected by %s", strings.ToUpper(o.Verdict), overview.FormatTime(o.TimeUnixMs), o.Collector)}}
 	for _, finding := range o.Findings {
 		rows = append(rows, []any{finding.Severity, finding.Message})
@@ -47,16 +41,14 @@ func buildVerdictRows(o *api.Overview) [][]any {
 }
 
 func buildTrafficRows(status *api.ClusterStatus) [][]any {
-	if status.Overview == nil {
-		return nil
-	}
-	traffic := status.Overview.GetTraffic()
+	traffic, omittedNodes := status.Overview.GetTraffic(), overview.FormatOmittedNodes(status.Overview)
 	return [][]any{
-		{"writes", fmt.Sprintf("%s records/s, %s", overview.FormatRate(traffic.GetRecordsPerSecond()), overview.FormatByteRate(traffic.GetBytesPerSecond()))},
+		{"writes", fmt.Sprintf("%s records/s, %s", overview.FormatRate(traffic.GetRecordsPerSecond()), overview.FormatByteRate(traffic.GetBytesPerSecond())) +
+			overview.FormatOmittedGroups(status.Overview)},
 		{"imports", fmt.Sprintf("%s, %d in flight; %s in %d records since the nodes started", overview.FormatByteRate(traffic.GetImportBytesPerSecond()),
-			overview.CountUploads(status), formatSize(traffic.GetImportedBytes()), traffic.GetImportedRecordCount())},
-		{"failed writes", overview.FormatFailures(traffic.GetFailedWrites()) + " in the last minute"},
-		{"consumers", overview.FormatConsumers(status.Overview.Consumers)},
+			overview.CountUploads(status), formatSize(traffic.GetImportedBytes()), traffic.GetImportedRecordCount()) + omittedNodes},
+		{"failed writes", overview.FormatFailures(traffic.GetFailedWrites()) + " in the last minute" + omittedNodes},
+		{"consumers", overview.FormatConsumers(status.Overview)},
 	}
 }
 

@@ -58,14 +58,18 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 }
 
 func buildStatusRows(status *api.ClusterStatus) [][]any {
+	retention := formatRetention(status.GetDefaultRetention())
+	if status.GetMetaLeader() == "" {
+		retention = "unknown without a meta leader"
+	}
 	rows := [][]any{
 		{"cluster", api.FormatID(status.GetClusterId())},
 		{"cluster version", formatClusterVersion(status)},
 		{"meta leader", cmp.Or(status.GetMetaLeader(), "-")},
-		{"clocks", formatClocks(status.GetNodes())},
+		{"clocks", formatClocks(status.GetNodes()) + overview.FormatOmittedNodes(status.Overview)},
 	}
 	return slices.Concat(buildVerdictRows(status.Overview), rows, buildHealthRows(status), buildDamageRows(status.GetNodes()), buildDegradedRows(status.GetNodes()),
-		[][]any{{"default retention", formatRetention(status.GetDefaultRetention())}}, buildTrafficRows(status), [][]any{{}},
+		[][]any{{"default retention", retention}}, buildTrafficRows(status), [][]any{{}},
 		buildNodeRows(overview.ListUnhealthyFirst(status.GetNodes())...),
 		buildTableRows(overview.ListProblemTables(status)), buildTableRows(overview.ListLoadTables(status.Overview)))
 }

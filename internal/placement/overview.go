@@ -39,7 +39,7 @@ type overviewState struct {
 // surveyRound holds the nodes' answers to one round of Survey calls.
 type surveyRound struct {
 	startTime time.Time
-	responses map[uint64]*metapb.SurveyResponse // by store; without an overview from an earlier release
+	responses map[uint64]*metapb.SurveyResponse // by store
 	merged    *api.Overview
 }
 
@@ -137,8 +137,6 @@ func (s *Service) collectOverview(ctx context.Context) *api.ClusterStatus {
 			node.ClearMeasurements()
 		case response == nil:
 			status.Overview.SilentNodes = append(status.Overview.SilentNodes, node.Address)
-		case response.Overview == nil:
-			status.Overview.OutdatedNodes = append(status.Overview.OutdatedNodes, node.Address)
 		default:
 			node.KeyBytes = response.Status.KeyBytes
 		}
@@ -181,9 +179,6 @@ func (s *Service) surveyStores(ctx context.Context, addresses map[uint64]string)
 	s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
 		s.connections.reconnect(ctx, addresses[storeID])
 		response, err := peer.Survey(ctx, &metapb.SurveyRequest{Recipient: s.buildRecipient(storeID)})
-		if api.GetCode(err) == api.Code_CODE_UPGRADE_REQUIRED {
-			response, err = s.surveyEarlierRelease(ctx, storeID, addresses[storeID])
-		}
 		if err != nil {
 			return err
 		}
@@ -194,18 +189,6 @@ func (s *Service) surveyStores(ctx context.Context, addresses map[uint64]string)
 	})
 	result.merged = overview.Merge(parts)
 	return result
-}
-
-func (s *Service) surveyEarlierRelease(ctx context.Context, storeID uint64, address string) (*metapb.SurveyResponse, error) {
-	channel, err := s.connections.getChannel(address)
-	if err != nil {
-		return nil, err
-	}
-	status, err := api.NewClusterClient(channel).GetNodeStatus(ctx, &api.GetNodeStatusRequest{})
-	if err == nil && status.StoreId != storeID {
-		err = api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s is store %016x, not %016x", address, status.StoreId, storeID)
-	}
-	return &metapb.SurveyResponse{Status: status}, err
 }
 
 func (p *peerServer) Survey(ctx context.Context, request *metapb.SurveyRequest) (response *metapb.SurveyResponse, err error) {
@@ -247,7 +230,7 @@ func (s *Service) GetGroupOverview(ctx context.Context, request *api.GetGroupOve
 	if peer, err := s.connections.getPeer(addresses[storeID]); err == nil {
 		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 		defer cancel()
-		surveyed, _ = peer.Survey(ctx, &metapb.SurveyRequest{Recipient: s.buildRecipient(storeID), GroupId: route.GroupId}) // nil from an earlier release
+		surveyed, _ = peer.Survey(ctx, &metapb.SurveyRequest{Recipient: s.buildRecipient(storeID), GroupId: route.GroupId}) // The result says what is missing.
 	}
 	group := inventory.BuildGroup(route.GroupId, surveyed.GetGroup())
 	group.TimeUnixMs = startTime.UnixMilli()

@@ -66,15 +66,22 @@ func (c *session) getCallerAddress() string {
 	return c.RemoteAddr().String()
 }
 
+// parseOrigin takes the values of originKey. scheme is empty if there are none, or they are a client's credentials for some proxy.
+func parseOrigin(values []string) (scheme, text string) {
+	if len(values) > 0 {
+		if scheme, text, _ = strings.Cut(values[0], " "); scheme == forwardScheme || scheme == relayScheme {
+			return scheme, text
+		}
+	}
+	return "", ""
+}
+
 // adoptOrigin takes the values of originKey of the registered call. If they name an
 // origin, it returns a context whose session has that caller's identity.
 func (s *server) adoptOrigin(ctx context.Context, call *activeCall, values []string) (context.Context, error) {
-	if len(values) == 0 {
+	scheme, text := parseOrigin(values)
+	if scheme == "" {
 		return ctx, nil
-	}
-	scheme, text, _ := strings.Cut(values[0], " ")
-	if scheme != forwardScheme && scheme != relayScheme {
-		return ctx, nil // These are a client's credentials for some proxy.
 	}
 	sender := call.caller
 	if err := sender.identity.Authorize(security.RoleNode, ""); err != nil {

@@ -70,7 +70,15 @@ func (r callRegistrar) RegisterService(service *grpc.ServiceDesc, implementation
 	converted.Methods, converted.Streams = nil, nil
 	add := func(stream grpc.StreamDesc, handle func(*grpcCall) error) {
 		method := "/" + service.ServiceName + "/" + stream.StreamName
-		stream.Handler = func(_ any, raw grpc.ServerStream) error { return s.runCall(raw, method, &stream, r.router, handle) }
+		isWriteStream := method == api.Log_Upload_FullMethodName || method == api.Log_AppendStream_FullMethodName
+		stream.Handler = func(_ any, raw grpc.ServerStream) error {
+			err := s.runCall(raw, method, &stream, r.router, handle)
+			// Cancellation is how a client abandons a stream.
+			if err != nil && (method == api.Log_Append_FullMethodName || isWriteStream && raw.Context().Err() == nil) {
+				s.metrics.countFailedRequest(err, metadata.ValueFromIncomingContext(raw.Context(), originKey))
+			}
+			return err
+		}
 		converted.Streams = append(converted.Streams, stream)
 	}
 	for _, method := range service.Methods {

@@ -21,6 +21,7 @@ import (
 const (
 	httpIdleTimeout = 2 * time.Minute
 	maxHeaderBytes  = 64 << 10
+	appendPattern   = "POST /v1/groups/{name}/records"
 )
 
 // errorHandler is a handler whose error becomes the JSON error response.
@@ -55,7 +56,7 @@ func (s *server) newRouter() http.Handler {
 		"PUT /v1/groups/{name}":                     handleCreateGroup,
 		"GET /v1/groups/{name}":                     handleGetGroup,
 		"DELETE /v1/groups/{name}":                  handleDeleteGroup,
-		"POST /v1/groups/{name}/records":            handleAppendRecord,
+		appendPattern:                               handleAppendRecord,
 		"GET /v1/groups/{name}/records":             handleReadPage,
 		"GET /v1/groups/{name}/records/{offset}":    handleGetRecord,
 		"POST /v1/groups/{name}/truncate":           handleTruncate,
@@ -117,7 +118,10 @@ func (s *server) guardRequests(handler errorHandler) http.HandlerFunc {
 		if err == nil {
 			err = s.runHTTPCall(handler, w, r)
 		}
-		if err != nil {
+		if err != nil && r.Pattern == appendPattern {
+			s.metrics.countFailedRequest(err, r.Header.Values(originKey))
+		}
+		if _, isWritten := errors.AsType[relayedError](err); err != nil && !isWritten {
 			failure := api.AsError(s.metrics.countError(err))
 			if r.Method == http.MethodGet {
 				failure = failure.CloneVT()
@@ -181,9 +185,6 @@ func (s *server) bindInstance(handler apiHandler) errorHandler {
 		// The target of a redirect logs the request.
 		if err = handler(c); w.Header().Get("Location") == "" {
 			s.auditRequest(r.Context(), c.method, c.message, err)
-		}
-		if _, isWritten := errors.AsType[relayedError](err); isWritten {
-			return nil
 		}
 		return err
 	}

@@ -71,7 +71,6 @@ func handleAppendRecord(c *call) error {
 	}
 	release, err := a.admitBody()
 	if err != nil {
-		c.server.metrics.countWriteFailure(err)
 		return err
 	}
 	defer release()
@@ -83,7 +82,6 @@ func handleAppendRecord(c *call) error {
 	if !a.isBuffered {
 		operation.bufferedBody, operation.streamedBody = nil, a.prependPrefix(a)
 		if err := c.server.limits.uploads.acquire(); err != nil {
-			c.server.metrics.countWriteFailure(err)
 			return err
 		}
 		defer c.server.limits.uploads.release()
@@ -202,7 +200,7 @@ func (a *httpAppend) appendRecord(remainder io.Reader) (*api.AppendResponse, err
 		if err != nil && a.request.Context().Err() != nil && api.AsError(err).Outcome == api.Outcome_OUTCOME_REFUSED {
 			err = cmp.Or(a.idleError.Load(), api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "request body was cut off: the client closed the connection"))
 		}
-		if a.server.metrics.countWriteFailure(err); err == nil {
+		if err == nil {
 			a.server.metrics.observeUpload(response, a.readBytes, time.Since(startTime))
 		}
 		return response, err

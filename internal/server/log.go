@@ -38,7 +38,6 @@ type logService struct {
 
 func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (_ *api.AppendResponse, err error) {
 	defer l.metrics.appendLatency.observeSuccess(time.Now(), &err)
-	defer func() { l.metrics.countWriteFailure(err) }()
 	costBytes, err := measureAppend(request)
 	if err != nil {
 		return nil, err

@@ -54,8 +54,15 @@ func collectOverview(w sampleWriter, current *instance) {
 	w.writeGauge("down_nodes", "Nodes of the cluster that are not live.", downCount)
 	w.writeGauge("meta_group_healthy", "1 if the meta group has a leader and enough healthy voters.", toSample(status.MetaLeader != "" && !status.MetaGroup.GetUnderReplicated()))
 	w.writeGauge("meta_group_available", "0 if the meta group has no majority.", toSample(status.MetaLeader != "" || !status.MetaGroup.GetUnavailable()))
-	w.writeGauge("under_replicated_groups", "Groups of the cluster with fewer healthy voters than their replica count.", status.UnderReplicatedGroupCount)
-	w.writeGauge("unavailable_groups", "Groups of the cluster without a leader or a majority that stores entries.", status.UnavailableGroupCount)
+	// A lower bound above 0 must still raise its alert, but one of 0 says nothing.
+	writeBound := func(name, help string, value float64, isIncomplete bool) {
+		if value > 0 || !isIncomplete {
+			w.write(prometheus.GaugeValue, name, help, value)
+		}
+	}
+	omitsCounts := o.OmitsGroupCounts || status.UnknownGroupCount > 0
+	writeBound("under_replicated_groups", "Groups of the cluster with fewer healthy voters than their replica count.", float64(status.UnderReplicatedGroupCount), omitsCounts)
+	writeBound("unavailable_groups", "Groups of the cluster without a leader or a majority that stores entries.", float64(status.UnavailableGroupCount), omitsCounts)
 	w.writeGauge("unknown_groups", "Groups of the cluster whose availability is not known yet.", status.UnknownGroupCount)
 	if status.MetaLeader != "" {
 		w.writeGauge("zone_violation_groups", "Groups of the cluster with too many voters in one zone, the meta group included.",
@@ -65,9 +72,9 @@ func collectOverview(w sampleWriter, current *instance) {
 		w.writeGauge("verification_timestamp_seconds", "Time of the cluster's last verification.", uint64(verification.LastTimeUnixMs/1000))
 		w.writeGauge("verification_errors", "Errors that verifications found and no later one has cleared.", verification.ErrorCount)
 	}
-	w.writeGauge("catch_up_bytes", "Estimated bytes that the cluster's reachable replicas lack.", catchUpBytes)
-	w.writeGauge("cursor_max_lag_records", "The most retained records that a cursor of the cluster has not read.", o.Consumers.MaxLagRecords)
-	w.writeGauge("cursor_max_lag_bytes", "The most retained bytes that a cursor of the cluster has not read.", o.Consumers.MaxLagBytes)
-	w.write(prometheus.GaugeValue, "cursor_max_lag_seconds", "The age of the oldest record that a cursor of the cluster has not read.", float64(o.Consumers.MaxLagAgeMs)/1000)
-	w.writeGauge("passed_cursors", "Cursors of the cluster below their group's first offset.", o.Consumers.PassedCursorCount)
+	writeBound("catch_up_bytes", "Estimated bytes that the cluster's reachable replicas lack.", float64(catchUpBytes), o.OmitsGroups)
+	writeBound("cursor_max_lag_records", "The most retained records that a cursor of the cluster has not read.", float64(o.Consumers.MaxLagRecords), o.OmitsGroups)
+	writeBound("cursor_max_lag_bytes", "The most retained bytes that a cursor of the cluster has not read.", float64(o.Consumers.MaxLagBytes), o.OmitsGroups)
+	writeBound("cursor_max_lag_seconds", "The age of the oldest record that a cursor of the cluster has not read.", float64(o.Consumers.MaxLagAgeMs)/1000, o.OmitsGroups)
+	writeBound("passed_cursors", "Cursors of the cluster below their group's first offset.", float64(o.Consumers.PassedCursorCount), o.OmitsGroups)
 }

@@ -40,7 +40,7 @@ func newRequestMetrics(factory promauto.Factory) requestMetrics {
 		failedWrites:    map[api.Code]prometheus.Counter{},
 	}
 	failures := factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "sidelog_failed_writes_total", Help: "Failed attempts to append or upload, by error code, without redirects.",
+		Name: "sidelog_failed_writes_total", Help: "Clients' failed requests to this node to append or upload, by error code, without redirects.",
 	}, []string{"code"})
 	for code := range api.Code_name {
 		m.failedWrites[api.Code(code)] = failures.WithLabelValues(api.Code(code).Label())
@@ -64,6 +64,14 @@ func (m *requestMetrics) observeUpload(response *api.AppendResponse, sizeBytes u
 		m.uploadLatency.histogram.Observe(duration.Seconds())
 		m.importedBytes.Add(float64(sizeBytes))
 		m.importedRecords.Inc()
+	}
+}
+
+// countFailedRequest counts a write request unless origins, the values of originKey, show that a node
+// has forwarded it. Only the entry node knows which of its attempts gives the client's result.
+func (m *requestMetrics) countFailedRequest(err error, origins []string) {
+	if scheme, _ := parseOrigin(origins); scheme == "" {
+		m.countWriteFailure(err)
 	}
 }
 

@@ -26,6 +26,7 @@ var statusTemplate = template.Must(template.New("status").Funcs(template.FuncMap
 	"formatBytes": overview.FormatBytes, "formatCount": overview.FormatCount, "formatRate": overview.FormatRate, "formatByteRate": overview.FormatByteRate,
 	"formatTime": overview.FormatTime, "formatFailures": overview.FormatFailures, "formatConsumers": overview.FormatConsumers, "formatKeyBytes": overview.FormatKeyBytes,
 	"listProblemTables": overview.ListProblemTables, "listLoadTables": overview.ListLoadTables, "listGroupTables": overview.ListGroupTables,
+	"formatOmittedNodes": overview.FormatOmittedNodes, "formatOmittedGroups": overview.FormatOmittedGroups, "formatBound": formatBound,
 	"countUploads": overview.CountUploads, "isDown": overview.IsDown,
 	"formatAge": func(unixMs int64) string { return humanize.Time(time.UnixMilli(unixMs)) },
 	"formatState": func(state api.NodeState) string {
@@ -36,6 +37,18 @@ var statusTemplate = template.Must(template.New("status").Funcs(template.FuncMap
 	"isOdd":       func(index int) bool { return index%2 == 1 },
 	"add":         func(a, b uint64) uint64 { return a + b },
 }).Parse(statusPageSource))
+
+// formatBound marks a formatted figure that is only a lower bound.
+func formatBound(isIncomplete bool, figure string) string {
+	switch {
+	case !isIncomplete:
+		return figure
+	case figure == "0" || strings.HasPrefix(figure, "0 "):
+		return overview.Unknown
+	default:
+		return "≥ " + figure
+	}
+}
 
 // statusPage shows one of Cluster, Group and Error.
 type statusPage struct {

@@ -30,13 +30,7 @@ type uploadStream struct {
 	prefixBytes int
 }
 
-func (l *logService) Upload(stream api.Log_UploadServer) (err error) {
-	defer func() {
-		// Cancellation is how a client abandons an upload. The entry node counts a forwarded one.
-		if stream.Context().Err() == nil && getSession(stream.Context()).origin == nil {
-			l.metrics.countWriteFailure(err)
-		}
-	}()
+func (l *logService) Upload(stream api.Log_UploadServer) error {
 	if err := l.limits.uploads.acquire(); err != nil {
 		return err
 	}

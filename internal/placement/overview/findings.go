@@ -46,10 +46,11 @@ var serviceFailures = map[string]string{
 
 const retryStep = "Clients retry these. If they continue, look for unavailable groups, stalled disks and packet loss."
 
-// Judge sets the findings and the verdict of status.Overview.
+// Judge sets the findings, the verdict and the omissions of status.Overview.
 func Judge(status *api.ClusterStatus) {
 	j := judge{status, status.Overview}
 	j.overview.Findings = nil
+	j.markOmissions()
 	j.checkNodes()
 	j.checkMetaGroup()
 	j.checkGroups()
@@ -90,6 +91,13 @@ func (j judge) addNodes(severity, kind string, addresses []string, condition, ne
 	}
 }
 
+func (j judge) markOmissions() {
+	o, status := j.overview, j.status
+	o.OmittedNodeCount = uint64(len(o.SilentNodes) + len(j.listNodes(func(node *api.NodeStatus) bool { return IsMember(node) && !node.Live })))
+	o.OmitsGroupCounts = status.MetaLeader == "" && o.OmittedNodeCount > 0
+	o.OmitsGroups = o.OmitsGroupCounts || len(o.SilentNodes) > 0 || status.UnavailableGroupCount+status.UnknownGroupCount > 0
+}
+
 func (j judge) checkNodes() {
 	refusesWrites := func(node *api.NodeStatus) bool { return node.Space == "writes-refused" || node.Space == "exhausted" }
 	const spaceStep = "Truncate or delete the largest groups, set a retention policy, or add space. Writes resume automatically."
@@ -119,7 +127,6 @@ func (j judge) checkNodes() {
 		"Check the disk, and replace the node.")
 	j.addNodes(Unknown, "nodes-unknown", j.listNodes((*api.NodeStatus).GetLivenessUnknown), "not known yet to the new meta leader", "Check again in a few seconds.")
 	j.addNodes(Unknown, "nodes-silent", j.overview.SilentNodes, "did not answer in time, so the totals omit their groups", "Check again in a few seconds.")
-	j.addNodes(Info, "nodes-outdated", j.overview.OutdatedNodes, "on an earlier release, whose traffic, cursors and lists are missing", "Finish the upgrade.")
 	j.addNodes(Info, "nodes-draining", j.listNodes(func(node *api.NodeStatus) bool { return node.State == api.NodeState_NODE_STATE_DRAINING }), "drained",
 		"`sidelog node undrain` each after its maintenance.")
 }

@@ -167,7 +167,7 @@ func (i Inventory) FindBestReplica(groupID uint64) (bestID uint64) {
 func (i Inventory) BuildGroup(groupID uint64, surveyed *api.GroupOverview) *api.GroupOverview {
 	v := i.judgeGroup(groupID)
 	described := i.describeHealth(v)
-	group := &api.GroupOverview{Load: surveyed.GetLoad(), Cursors: surveyed.GetCursors(), Health: described.Label(), Reason: described.Reason}
+	group := &api.GroupOverview{Load: surveyed.GetLoad(), Cursors: surveyed.GetCursors(), Health: described.Label(), Reason: described.Reason, OmitsCursors: surveyed == nil}
 	if group.Load == nil {
 		best := i.Replicas[groupID][i.FindBestReplica(groupID)]
 		group.Load = &api.GroupLoad{
@@ -219,10 +219,11 @@ func getRole(member *pb.Member, leaderID uint64) string {
 func DescribeUnreachableGroup(route *api.Route, now time.Time) *api.GroupOverview {
 	group := &api.GroupOverview{
 		Health: "unavailable", Reason: "no replica answers", NextStep: "Restart or reconnect " + joinNames(route.Replicas) + ".", TimeUnixMs: now.UnixMilli(),
+		OmitsCursors: true,
 	}
 	for _, address := range route.Replicas {
 		problem := health.DescribeProblem(pb.Problem_PROBLEM_UNREACHABLE)
-		group.Replicas = append(group.Replicas, &api.ReplicaOverview{Group: route.Group, Address: address, Role: "follower", Problem: problem})
+		group.Replicas = append(group.Replicas, &api.ReplicaOverview{Group: route.Group, Address: address, Role: Unknown, Problem: problem})
 	}
 	return group
 }

@@ -76,42 +76,47 @@ func ListLoadTables(o *api.Overview) []Table {
 
 // ListGroupTables returns the nonempty tables of one group.
 func ListGroupTables(group *api.GroupOverview) []Table {
-	var loads []*api.GroupLoad
-	if group.Load != nil {
-		loads = append(loads, group.Load)
+	load, cursors := buildLoadTable("load", "Log", group.Load), buildCursorTable("Cursors", group.Cursors)
+	if group.OmitsCursors {
+		cursors.Columns, cursors.Rows = []string{"Cursor"}, [][]string{{Unknown}}
+		load.Rows[0][3], load.Rows[0][4] = Unknown, Unknown
+	}
+	if group.Load == nil {
+		load.Rows = nil
 	}
 	return omitEmpty(
 		buildTable("replicas", "Replicas", group.Replicas, func(replica *api.ReplicaOverview) []string {
 			lag := "-"
 			if replica.LagEntries > 0 {
 				lag = fmt.Sprintf("%s entries, ~%s", FormatCount(replica.LagEntries), FormatBytes(replica.LagBytes))
+			} else if replica.Problem != "" || group.Health == "unavailable" {
+				lag = Unknown // Only a leader measures it, and only for a replica that it reaches.
 			}
 			return []string{replica.Address, replica.Role, cmp.Or(replica.Problem, "-"), lag}
 		}, "Node", "Role", "Problem", "Behind"),
-		buildLoadTable("load", "Log", loads...),
-		buildCursorTable("Cursors", group.Cursors),
+		load, cursors,
 	)
 }
 
 func buildLoadTable(id, title string, loads ...*api.GroupLoad) Table {
 	return buildTable(id, title, loads, func(load *api.GroupLoad) []string {
 		return []string{
-			load.Group, FormatBytes(load.LogSizeBytes), fmt.Sprintf("%d..%d", load.FirstOffset, load.NextOffset),
-			FormatRate(load.RecordsPerSecond), FormatByteRate(load.BytesPerSecond),
+			load.GetGroup(), FormatBytes(load.GetLogSizeBytes()), fmt.Sprintf("%d..%d", load.GetFirstOffset(), load.GetNextOffset()),
+			FormatRate(load.GetRecordsPerSecond()), FormatByteRate(load.GetBytesPerSecond()),
 		}
 	}, "Group", "Log size", "Offsets", "Records/s", "Written")
 }
 
 func buildCursorTable(title string, cursors []*api.CursorLag) Table {
 	return buildTable("cursors", title, cursors, func(cursor *api.CursorLag) []string {
-		prefix := ""
+		size, age := FormatBytes(cursor.LagBytes), formatMilliseconds(cursor.LagAgeMs)
 		if cursor.Estimated {
-			prefix = "~"
+			size, age = "~"+size, "~"+age
 		}
-		return []string{
-			cursor.Group, cursor.Cursor, FormatCount(cursor.LagRecords), prefix + FormatBytes(cursor.LagBytes),
-			prefix + formatMilliseconds(cursor.LagAgeMs), FormatCount(cursor.LostRecordCount),
+		if age == "~0s" {
+			age = Unknown
 		}
+		return []string{cursor.Group, cursor.Cursor, FormatCount(cursor.LagRecords), size, age, FormatCount(cursor.LostRecordCount)}
 	}, "Group", "Cursor", "Records", "Bytes", "Age", "Dropped unread")
 }
 
@@ -136,12 +141,32 @@ func FormatFailures(failures []*api.FailureCount) string {
 }
 
 // FormatConsumers summarizes the lag of all cursors.
-func FormatConsumers(consumers *api.ConsumerLag) string {
-	if consumers.GetCursorCount() == 0 {
+func FormatConsumers(o *api.Overview) string {
+	switch consumers := o.Consumers; {
+	case consumers.GetCursorCount() > 0:
+		return fmt.Sprintf("%s, behind by at most %s, %s and %s%s", formatQuantity(consumers.CursorCount, "cursor"),
+			formatQuantity(consumers.MaxLagRecords, "record"), FormatBytes(consumers.MaxLagBytes), formatMilliseconds(consumers.MaxLagAgeMs), FormatOmittedGroups(o))
+	case o.OmitsGroups:
+		return "none found" + FormatOmittedGroups(o)
+	default:
 		return "no cursors"
 	}
-	return fmt.Sprintf("%s, behind by at most %s, %s and %s", formatQuantity(consumers.CursorCount, "cursor"),
-		formatQuantity(consumers.MaxLagRecords, "record"), FormatBytes(consumers.MaxLagBytes), formatMilliseconds(consumers.MaxLagAgeMs))
+}
+
+// FormatOmittedGroups returns the suffix of a figure that the groups' replicas report.
+func FormatOmittedGroups(o *api.Overview) string {
+	if !o.GetOmitsGroups() {
+		return ""
+	}
+	return "; unknown for unreachable groups"
+}
+
+// FormatOmittedNodes returns the suffix of a figure that each node reports about itself.
+func FormatOmittedNodes(o *api.Overview) string {
+	if o.GetOmittedNodeCount() == 0 {
+		return ""
+	}
+	return "; unknown for " + formatQuantity(o.OmittedNodeCount, "unreachable node")
 }
 
 // FormatKeyBytes returns "-" if the node has not told the size of its keys.
