@@ -10,7 +10,6 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestRefusedCloneWritesNoEntryToAFullDisk(t *testing.T) {
@@ -48,20 +47,9 @@ func TestRecoveredGroupIsTruncatedWithoutRoomForItsThirdVoter(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		require.NoError(t, changeMembership(pb.MembershipChange_KIND_PROMOTE, c.nodes[1]))
-		promotionError := changeMembership(pb.MembershipChange_KIND_PROMOTE, full)
-		_, violation := clone.getLeader().Execute(t.Context(), &api.CommandRequest{
-			GroupId: clone.id, Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{BeforeOffset: 1}},
-		})
-		if violation != nil {
-			require.ErrorContains(t, violation, "it has 2 voters, and writes need 3")
-		}
-
-		if promotionError != nil {
-			full.files.GetAccount().AddSideBytes(-otherBytes)
-			clone.waitUntilCaughtUp(full)
-			waitUntil(t, "the node with added space is promoted", func() bool { return changeMembership(pb.MembershipChange_KIND_PROMOTE, full) == nil })
-		}
+		require.Error(t, changeMembership(pb.MembershipChange_KIND_PROMOTE, full))
 		require.NoError(t, clone.tryTruncation(1))
-		knownbug.ExpectFailure(t, "The recovery of a full cluster can leave groups that cannot be truncated", violation)
+		clone.waitUntilCaughtUp(full)
+		waitUntil(t, "the full node is promoted", func() bool { return changeMembership(pb.MembershipChange_KIND_PROMOTE, full) == nil })
 	}, func(n *testNode) { n.options.MaxDiskBytes = 64 << 20 })
 }

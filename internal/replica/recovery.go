@@ -76,7 +76,8 @@ func (r *replica) checkVoterCount(request request) *api.Error {
 	case *membershipRequest:
 		return nil
 	case *Command:
-		if request.Delete || request.SupersedeDeletions {
+		// The further voters may need the space that a truncation frees (I15), and its loss only brings records back.
+		if request.Delete || request.SupersedeDeletions || request.Request.GetTruncate() != nil {
 			return nil
 		}
 	}
