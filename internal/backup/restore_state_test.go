@@ -6,12 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/backup/backuppb"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
@@ -90,45 +88,6 @@ func TestRestoredState(t *testing.T) {
 			require.ErrorContains(f, err, `lacks the backup's import ID "x"`)
 			importFile("ids-copy", "x")
 			f.restoreGroups(RestoreOptions{NewName: "ids-copy"})
-		},
-		"import locations are not ordered by the sequences of two groups": func(f fixture) {
-			directory := f.TempDir()
-			path := filepath.Join(directory, "a")
-			require.NoError(f, os.WriteFile(path, []byte("bytes"), 0o600))
-			importAs := func(groupName string, names ...string) {
-				for _, name := range names {
-					require.NoError(f, os.Rename(path, filepath.Join(directory, name)))
-					path = filepath.Join(directory, name)
-					_, err := f.client.Import(f.Context(), []client.ImportFile{{GroupName: groupName, Path: path}}, client.ImportOptions{JobID: "j"})
-					require.NoError(f, err)
-				}
-			}
-			// renumberKeys gives the saved keys the sequences of a group that has had more or fewer other keys.
-			renumberKeys := func(number uint64, convertSequence func(uint64) uint64) {
-				f.editCopies(number, func(saved *backuppb.GroupCopy) {
-					page, err := f.openGroup("locations").ListKeys(f.Context(), 0)
-					require.NoError(f, err)
-					for _, key := range page.Keys {
-						key.Sequence = convertSequence(key.Sequence)
-					}
-					content, err := (&api.ListKeysResponse{Keys: page.Keys}).MarshalVT()
-					require.NoError(f, err)
-					saved.KeyFiles = [][]byte{api.ComputeDigest(content)}
-					require.NoError(f, f.writeDataFile(f.getDataPath(saved.Status.GroupId), saved.KeyFiles[0], keyFileSuffix, content))
-				})
-			}
-			f.createGroup("locations")
-			importAs("locations", "a", "b", "c")
-			f.saveGroups("locations")
-			f.restoreGroups(RestoreOptions{NewName: "locations-copy"})
-			importAs("locations", "b")
-			f.saveGroups("locations")
-			renumberKeys(2, func(sequence uint64) uint64 { return sequence / 3 })
-			_, err := f.tryRestore(RestoreOptions{NewName: "locations-copy"})
-			assert.ErrorContains(f, err, "lacks the backup's import location")
-			importAs("locations-copy", "b", "d")
-			renumberKeys(2, func(sequence uint64) uint64 { return sequence + 100 })
-			f.restoreGroups(RestoreOptions{NewName: "locations-copy"})
 		},
 		"a cursor's lag has the age of the restored record": func(f fixture) {
 			_, err := f.createAgedGroup("lag", 3*time.Hour).SetCursor(f.Context(), "reader", 0)

@@ -158,18 +158,20 @@ func TestFormat4Fixture(t *testing.T) {
 }
 
 func TestFormat4ImportFixture(t *testing.T) {
-	const entryFingerprint, fileSystemID = 9103786205578981695, 15640351374708066609
 	runFixtureCluster(t, format4ImportFixturePath, []string{"127.0.0.1:17420", "127.0.0.1:17421", "127.0.0.1:17422"}, func(c *testCluster, _ *placement.Service) {
 		files := testGroup{c, 2}
 		files.requireRecordsOnAll(0, []byte("small"))
-		file := &api.ImportFile{Name: []byte("renamed"), Source: []byte("/renamed"), EntryFingerprint: entryFingerprint, FileSystemId: fileSystemID}
-		query := &api.ImportQuery{File: file, Digest: api.ComputeDigest([]byte("small"))}
-		response, err := files.getLeader().CheckImport(t.Context(), &api.CheckImportRequest{GroupId: files.id, JobId: "job", Files: []*api.ImportQuery{query}})
-		require.NoError(t, err)
-		saved := response.Files[0].SameFingerprint
-		require.Equal(t, uint64(fileSystemID), saved.GetSavedAs().GetFileSystemId())
-		require.Equal(t, uint64(fileSystemID), saved.GetLastLocation().GetFileSystemId())
-		require.Equal(t, "/tmp/fixture/input/moved", string(saved.LastLocation.Source))
+		// The records of the file's last location are no candidates.
+		request := &api.CheckImportRequest{GroupId: files.id, JobId: "job", Lookups: []*api.ImportLookup{{Digest: api.ComputeDigest([]byte("small"))}}}
+		var response *api.CheckImportResponse
+		require.Eventually(t, func() bool {
+			response, _ = files.getLeader().CheckImport(t.Context(), request)
+			return response != nil
+		}, time.Minute, 10*time.Millisecond, "the cluster must activate version 5 and index its records")
+		require.Len(t, response.Candidates, 1)
+		saved := response.Candidates[0].File
+		require.Equal(t, uint64(15640351374708066609), saved.FileSystemId)
+		require.True(t, files.appendWithOptions([]byte("small"), &api.AppendOptions{JobId: "job", ImportFile: &api.ImportFile{Name: saved.Name, Source: saved.Source}}).Duplicate)
 	})
 }
 

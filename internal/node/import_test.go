@@ -268,7 +268,8 @@ func TestDuplicateAppendStoresAddedID(t *testing.T) {
 			requireCode(t, api.Code_CODE_KEY_CONFLICT, err)
 			requireOffset(1, "y", "/data/part")
 			recovered, _ := g.mergeCopies()
-			require.Equal(t, api.ImportCheck_STATE_CONFLICT, recovered.checkImport("job", "x", "other bytes"))
+			query := &api.ImportQuery{File: &api.ImportFile{Name: []byte("x"), NameIsId: true}, Digest: api.ComputeDigest([]byte("other bytes"))}
+			require.Equal(t, api.ImportCheck_STATE_CONFLICT, recovered.sendImportCheck(&api.CheckImportRequest{Files: []*api.ImportQuery{query}}).Files[0].State)
 		})
 	}
 }

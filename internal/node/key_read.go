@@ -12,7 +12,7 @@ func (h workerHost) ReadKeys(read *replica.KeyRead) {
 		if n.keyReads.Acquire(n.ctx, 1) != nil {
 			return // The node has stopped.
 		}
-		read.Read(n.store)
+		read.Read()
 		n.keyReads.Release(1)
 		h.post(task{run: func(set *replica.Set) { set.FinishKeyRead(read) }})
 	})

@@ -35,14 +35,18 @@ func (n *Node) VisitKeys(ctx context.Context, groupID, afterSequence, throughSeq
 
 // buildKeyIndex indexes the keys that an older binary wrote. It pauses while the disk is short of space.
 func (n *Node) buildKeyIndex() {
-	err := n.store.BuildKeyIndex(func(write *logstore.Write) error {
+	commit := func(write *logstore.Write) error {
 		for n.files.GetSpaceLevel() >= disk.SpaceWritesRefused {
 			if !wakeup.Sleep(n.ctx, time.Second) {
 				return n.ctx.Err()
 			}
 		}
 		return n.writer.Commit(n.ctx, write)
-	})
+	}
+	err := n.store.BuildKeyIndex(commit)
+	if err == nil {
+		err = n.store.BuildImportIndex(commit)
+	}
 	if err != nil {
 		n.fail(err)
 	}

@@ -103,7 +103,7 @@ func (a *appender) BeginUpload(ctx context.Context, header *api.UploadHeader) (*
 }
 
 func (u *Upload) submitCheck(ctx context.Context, digest []byte) (*replica.Append, error) {
-	check := u.makeAppend(digest)
+	check := u.makeAppend(digest, u.header.GetSizeBytes())
 	check.CheckOnly = true
 	if u.header.SizeBytes == nil || *u.header.SizeBytes >= api.SideloadThresholdBytes {
 		check.Payload = &pb.Manifest{SizeBytes: u.header.GetSizeBytes()}
@@ -131,10 +131,10 @@ func markRefused(err error) error {
 	return refusal
 }
 
-func (u *Upload) makeAppend(digest []byte) *replica.Append {
+func (u *Upload) makeAppend(digest []byte, sizeBytes uint64) *replica.Append {
 	batch := u.batch.CloneVT()
 	if isKeyed(batch) {
-		setDigest(batch, u.header.Options, digest)
+		setContent(batch, u.header.Options, digest, sizeBytes)
 	}
 	return &replica.Append{Target: u.target, Batch: batch, Options: u.header.Options}
 }
@@ -327,7 +327,7 @@ func (u *Upload) proposePayload(ctx context.Context) (*replica.Append, error) {
 	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
 	defer cancel()
 	for deadline := time.Now().Add(lagTimeout); ; {
-		proposal := u.makeAppend(u.digest)
+		proposal := u.makeAppend(u.digest, u.staged.Manifest().SizeBytes)
 		proposal.Payload, proposal.StagedStores, proposal.IgnoreLag = u.staged.Manifest(), u.staged.ListSyncedStores(), time.Now().After(deadline)
 		result, err := u.appender.submitAppend(ctx, proposal)
 		if !errors.Is(err, replica.ErrReplicasLagging) || ctx.Err() != nil {

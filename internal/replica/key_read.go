@@ -2,8 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"iter"
+	"math"
 	"slices"
-	"strings"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -13,7 +14,33 @@ import (
 // A leader runs each query of the key table twice. The first run is beside the Set, and only
 // collects the stored records that the query looks up. The second one decides, from those and from
 // the records that were unsaved at the start or applied since. It reads the store only if one of
-// the latter leads it to another hash than the first run.
+// the latter leads it to another lookup than the first run.
+
+// keyFinder returns the latest record of term whose sequence is at most maxSequence, or nil.
+type keyFinder func(term logstore.KeyTerm, maxSequence uint64) *pb.KeyRecord
+
+func makeTerm(kind logstore.TermKind, value []byte) logstore.KeyTerm {
+	return logstore.KeyTerm{Kind: kind, Value: logstore.KeyHash(value)}
+}
+
+// get returns the latest record of hash, or nil.
+func (find keyFinder) get(hash []byte) *pb.KeyRecord {
+	return find(makeTerm(logstore.TermKey, hash), math.MaxUint64)
+}
+
+// list yields the records of term from maxSequence on, the latest first.
+func (find keyFinder) list(term logstore.KeyTerm, maxSequence uint64) iter.Seq[*pb.KeyRecord] {
+	return func(yield func(*pb.KeyRecord) bool) {
+		for key := find(term, maxSequence); key != nil && yield(key); {
+			key = find(term, key.Result.GetSequence()-1)
+		}
+	}
+}
+
+type keyLookup struct {
+	term        logstore.KeyTerm
+	maxSequence uint64
+}
 
 // KeyRead is the first run of some queries.
 type KeyRead struct {
@@ -21,26 +48,65 @@ type KeyRead struct {
 
 	// queries must use no memory that changes.
 	queries []func(keyFinder)
+	// The next four fields describe the start of the read, and never change.
+	store          *logstore.Store
+	keyCount       uint64
+	unsaved        logstore.PendingKeys
+	hasImportIndex bool
 	// stored and err belong to Read. A nil record means that the store has none.
-	stored map[logstore.KeyHash]*pb.KeyRecord
+	stored map[keyLookup]*pb.KeyRecord
 	err    error
-	// applied holds the records that take precedence over stored.
-	applied map[logstore.KeyHash]*pb.KeyRecord
+	// applied holds the records that were applied since the start.
+	applied logstore.PendingKeys
 	// done gets nil once Read has run, or a refusal if the leadership ended first.
 	done func(*api.Error)
 }
 
 // Read looks up the records. Any goroutine may call it, once, before Set.FinishKeyRead.
-func (k *KeyRead) Read(store *logstore.Store) {
-	k.stored = make(map[logstore.KeyHash]*pb.KeyRecord, len(k.queries))
-	find := func(hash []byte) *pb.KeyRecord {
-		record, err := store.GetKey(k.GroupID, logstore.KeyHash(hash))
-		k.stored[logstore.KeyHash(hash)], k.err = record, cmp.Or(k.err, err)
+func (k *KeyRead) Read() {
+	k.stored = make(map[keyLookup]*pb.KeyRecord, len(k.queries))
+	k.runQueries(k.queries...)
+}
+
+func (k *KeyRead) runQueries(queries ...func(keyFinder)) {
+	reader := k.store.OpenKeyReader(k.GroupID)
+	find := func(term logstore.KeyTerm, maxSequence uint64) *pb.KeyRecord {
+		record, lookup, isKnown := k.findInMemory(term, maxSequence)
+		if !isKnown {
+			var err error
+			record, err = reader.FindLatest(term, lookup.maxSequence)
+			k.stored[lookup], k.err = record, cmp.Or(k.err, err)
+		}
 		return record
 	}
-	for _, query := range k.queries {
+	for _, query := range queries {
 		query(find)
 	}
+	k.err = cmp.Or(k.err, reader.Close())
+}
+
+// findInMemory looks up the records as of the start. Its lookup ends at keyCount, so both runs ask the store the same.
+func (k *KeyRead) findInMemory(term logstore.KeyTerm, maxSequence uint64) (record *pb.KeyRecord, lookup keyLookup, isKnown bool) {
+	lookup = keyLookup{term, min(maxSequence, k.keyCount)}
+	if record = k.unsaved.FindLatest(term, maxSequence); record != nil {
+		return record, lookup, true
+	}
+	record, isKnown = k.stored[lookup]
+	return record, lookup, isKnown
+}
+
+// findAppliedKey is the keyFinder of the second run, over the applied batches.
+func (k *KeyRead) findAppliedKey(term logstore.KeyTerm, maxSequence uint64) *pb.KeyRecord {
+	if record := k.applied.FindLatest(term, maxSequence); record != nil {
+		return record
+	}
+	record, lookup, isKnown := k.findInMemory(term, maxSequence)
+	if isKnown {
+		return record
+	}
+	k.runQueries(func(find keyFinder) { find(term, maxSequence) })
+	checkStorage(k.err)
+	return k.stored[lookup]
 }
 
 // keyReader holds the key reads of one term of leadership.
@@ -51,10 +117,11 @@ type keyReader struct {
 }
 
 // startRead requires that the leader has applied an entry of its term, and so holds no staged key.
-func (k *keyReader) startRead(host Host, log *logstore.Log, read *KeyRead) {
-	read.GroupID, read.applied = log.GroupID(), log.CloneUnsavedKeys()
+func (k *keyReader) startRead(r *replica, read *KeyRead) {
+	read.GroupID, read.store, read.hasImportIndex = r.log.GroupID(), r.set.Store, r.set.Store.HasImportIndex()
+	read.keyCount, read.unsaved = r.state.KeyCount, r.log.CloneUnsavedKeys()
 	k.reads = append(k.reads, read)
-	host.ReadKeys(read)
+	r.set.Host.ReadKeys(read)
 }
 
 // FinishKeyRead reports that the host has called KeyRead.Read.
@@ -71,28 +138,6 @@ func (k *keyReader) dropRead(read *KeyRead) {
 	k.reads = slices.DeleteFunc(k.reads, func(other *KeyRead) bool { return other == read })
 }
 
-func (k *KeyRead) recordApplied(hash logstore.KeyHash, record *pb.KeyRecord) {
-	if k.applied == nil {
-		k.applied = map[logstore.KeyHash]*pb.KeyRecord{}
-	}
-	k.applied[hash] = record
-}
-
-// getAppliedKey returns the record of an applied batch, or nil. read is nil or finished.
-func getAppliedKey(log *logstore.Log, read *KeyRead, hash []byte) *pb.KeyRecord {
-	if read != nil {
-		if record := read.applied[logstore.KeyHash(hash)]; record != nil {
-			return record
-		}
-		if record, isRead := read.stored[logstore.KeyHash(hash)]; isRead {
-			return record
-		}
-	}
-	record, err := log.GetKey(logstore.KeyHash(hash))
-	checkStorage(err)
-	return record
-}
-
 // queryKeys passes done the linearizable result of query, which must have no side effect.
 func queryKeys[T any](s *Set, target Target, query func(keyFinder) T, done func(*replica, T, *api.Error)) {
 	var zero T
@@ -107,17 +152,17 @@ func queryKeys[T any](s *Set, target Target, query func(keyFinder) T, done func(
 				done(nil, zero, refusal)
 				return
 			}
-			result := query(func(hash []byte) *pb.KeyRecord { return getAppliedKey(r.log, read, hash) })
+			result := query(read.findAppliedKey)
 			r.leader.keys.dropRead(read)
 			done(r, result, nil)
 		}
-		r.leader.keys.startRead(r.set.Host, r.log, read)
+		r.leader.keys.startRead(r, read)
 	})
 }
 
 // LookupKey passes done the key's record, or nil. It is linearizable.
 func (s *Set) LookupKey(target Target, hash logstore.KeyHash, done func(*pb.KeyRecord, *api.Error)) {
-	queryKeys(s, target, func(find keyFinder) *pb.KeyRecord { return find(hash[:]) },
+	queryKeys(s, target, func(find keyFinder) *pb.KeyRecord { return find.get(hash[:]) },
 		func(_ *replica, record *pb.KeyRecord, refusal *api.Error) { done(record, refusal) })
 }
 
@@ -129,7 +174,9 @@ type queueKeys struct {
 }
 
 // keyedRequest is a request that looks up keys when it is sequenced.
-type keyedRequest interface{ makeKeyQuery() func(keyFinder) }
+type keyedRequest interface {
+	makeKeyQuery(*replica) func(keyFinder)
+}
 
 func getKeyedRequest(p *proposal) keyedRequest {
 	if a, isAppend := p.request.(*Append); isAppend && len(a.Batch.KeyHash) == 0 {
@@ -168,19 +215,22 @@ func (k *keyReader) readQueueKeys(r *replica) {
 	}}
 	for _, p := range proposals {
 		if keyed := getKeyedRequest(p); keyed != nil {
-			read.queries = append(read.queries, keyed.makeKeyQuery())
+			read.queries = append(read.queries, keyed.makeKeyQuery(r))
 		}
 	}
 	k.queue = queueKeys{read: read, proposalCount: len(proposals)}
-	k.startRead(r.set.Host, r.log, read)
+	k.startRead(r, read)
 }
 
 // makeKeyQuery returns the lookups of resolveKeyDuplicate. It copies their inputs, because the Append may be answered first.
-func (a *Append) makeKeyQuery() func(keyFinder) {
-	if file := a.Options.GetImportFile(); file != nil {
-		query := ImportQuery{JobID: strings.Clone(a.Batch.JobId), File: file.CloneVT(), Digest: slices.Clone(a.Batch.Digest)}
-		return func(find keyFinder) { query.check(find) }
+func (a *Append) makeKeyQuery(r *replica) func(keyFinder) {
+	if a.Options.GetImportFile() != nil {
+		return a.makeImportQuery(r)
 	}
-	hash := logstore.KeyHash(a.Batch.KeyHash)
-	return func(find keyFinder) { find(hash[:]) }
+	hash, isImport := logstore.KeyHash(a.Batch.KeyHash), a.Batch.ImportFile != nil
+	return func(find keyFinder) {
+		if key := find.get(hash[:]); key != nil && isImport {
+			listDueBlocks(find, []*pb.KeyRecord{key}, math.MaxInt64)
+		}
+	}
 }

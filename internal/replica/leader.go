@@ -22,7 +22,7 @@ type leaderState struct {
 	// has applied an entry of its own term, and with it all earlier entries.
 	tail *pb.GroupState
 	// tailKeys holds the key records of the entries that are proposed but not applied.
-	tailKeys  map[logstore.KeyHash]*pb.KeyRecord
+	tailKeys  logstore.PendingKeys
 	lastIndex uint64
 	// hasIssuedToken means that an entry of this term has a leader_token.
 	hasIssuedToken bool

@@ -55,12 +55,12 @@ func (s *sequencer) hasLineKeys(key string, lineCount uint64) bool {
 // LookupStream passes done the stream's last run and a page of its runs. It is linearizable.
 func (s *Set) LookupStream(target Target, hash []byte, fromRunIndex uint64, done func(*api.LookupStreamResponse, *api.Error)) {
 	listRuns := func(find keyFinder) *api.LookupStreamResponse {
-		last := find(hash).GetStreamRun()
+		last := find.get(hash).GetStreamRun()
 		response := &api.LookupStreamResponse{LastRun: last, NextRunIndex: fromRunIndex}
 		for ; last != nil && response.NextRunIndex <= last.Index && response.NextRunIndex-fromRunIndex < maxRunsPerLookup; response.NextRunIndex++ {
 			run := last
 			if response.NextRunIndex < last.Index {
-				run = find(deriveRunKey(hash, response.NextRunIndex)).GetStreamRun()
+				run = find.get(deriveRunKey(hash, response.NextRunIndex)).GetStreamRun()
 			}
 			if run != nil {
 				response.Runs = append(response.Runs, run)

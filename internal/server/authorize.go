@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -20,7 +21,7 @@ var rules = map[string]rule{
 	api.Log_Append_FullMethodName:       authorizeAppendRequest,
 	api.Log_LookupKey_FullMethodName:    requireOnGroup(security.RoleRead),
 	api.Log_LookupStream_FullMethodName: requireOnGroup(security.RoleRead),
-	api.Log_CheckImport_FullMethodName:  requireOnGroup(security.RoleWrite),
+	api.Log_CheckImport_FullMethodName:  authorizeImportCheck,
 	api.Log_ListKeys_FullMethodName:     requireOnGroup(security.RoleRead),
 	api.Log_Read_FullMethodName:         requireOnGroup(security.RoleRead),
 	api.Log_FindOffset_FullMethodName:   requireOnGroup(security.RoleRead),
@@ -93,6 +94,14 @@ func requireOnGroup(role security.Role) rule {
 	return func(caller *session, request any) error {
 		return caller.authorizeGroup(role, request.(interface{ GetGroup() string }).GetGroup())
 	}
+}
+
+func authorizeImportCheck(caller *session, request any) error {
+	check, role := request.(*api.CheckImportRequest), security.RoleRead
+	if check.RenewsRecords || slices.ContainsFunc(check.Files, func(query *api.ImportQuery) bool { return query.AddIdAtOffset != nil }) {
+		role = security.RoleWrite
+	}
+	return caller.authorizeGroup(role, check.Group)
 }
 
 // requireOnGroups leaves the validation of names to placement, which reports it per name.

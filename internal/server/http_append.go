@@ -54,6 +54,7 @@ func handleAppendRecord(c *call) error {
 			IdempotencyKey:       c.request.Header.Get(idempotencyKeyHeader),
 			JobId:                string(c.parseEscapedHeader(jobIDHeader)),
 			ImportFile:           c.parseImportFile(),
+			CheckedOffset:        c.parseUintHeader(importCheckedOffsetHeader),
 			ExpectedOffset:       c.parseOptionalUint("expected_offset"),
 			Epoch:                c.parseEpoch(),
 			SnapshotCoversBefore: c.parseOptionalUint("snapshot_covers_before"),

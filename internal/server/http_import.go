@@ -9,14 +9,16 @@ import (
 
 // The headers that identify an imported file. Their texts are percent-encoded.
 const (
-	jobIDHeader            = "Sidelog-Job-Id"
-	importNameHeader       = "Sidelog-Import-Name"
-	importSourceHeader     = "Sidelog-Import-Source"
-	importAliasHeader      = "Sidelog-Import-Alias"
-	importCopyHeader       = "Sidelog-Import-Copy"
-	importSharesNameHeader = "Sidelog-Import-Shares-Name"
-	importNameIsIDHeader   = "Sidelog-Import-Name-Is-Id"
-	importCorrectsHeader   = "Sidelog-Import-Corrects-Offset"
+	jobIDHeader               = "Sidelog-Job-Id"
+	importNameHeader          = "Sidelog-Import-Name"
+	importSourceHeader        = "Sidelog-Import-Source"
+	importAliasHeader         = "Sidelog-Import-Alias"
+	importCopyHeader          = "Sidelog-Import-Copy"
+	importSharesNameHeader    = "Sidelog-Import-Shares-Name"
+	importNameIsIDHeader      = "Sidelog-Import-Name-Is-Id"
+	importCorrectsHeader      = "Sidelog-Import-Corrects-Offset"
+	importCheckedOffsetHeader = "Sidelog-Import-Checked-Offset"
+	importRunIDHeader         = "Sidelog-Import-Run-Id"
 )
 
 func (c *call) parseEscapedHeader(name string) []byte {
@@ -29,6 +31,14 @@ func (c *call) unescapeHeader(name, text string) []byte {
 		c.recordParseError("invalid %s: expected percent-encoded bytes: %v", name, err)
 	}
 	return []byte(value)
+}
+
+// parseUintHeader returns nil if the header is absent.
+func (c *call) parseUintHeader(name string) *uint64 {
+	if text := c.request.Header.Get(name); text != "" {
+		return new(c.convertUint(name, text))
+	}
+	return nil
 }
 
 // parseImportFile returns nil if the request is not part of an import.
@@ -50,8 +60,9 @@ func (c *call) parseImportFile() *api.ImportFile {
 	if text := header.Get(importNameIsIDHeader); text != "" {
 		file.NameIsId = c.convertBool(importNameIsIDHeader, text)
 	}
-	if text := header.Get(importCorrectsHeader); text != "" {
-		file.CorrectsOffset = new(c.convertUint(importCorrectsHeader, text))
+	file.CorrectsOffset = c.parseUintHeader(importCorrectsHeader)
+	if runID := c.parseUintHeader(importRunIDHeader); runID != nil {
+		file.RunId = *runID
 	}
 	// A mistake in these headers must not turn an import into an append that a rerun repeats.
 	switch isImport := len(file.Name) > 0; {
@@ -59,7 +70,7 @@ func (c *call) parseImportFile() *api.ImportFile {
 		c.recordParseError("%s and %s exclude each other", importNameHeader, idempotencyKeyHeader)
 	case isImport:
 		return file
-	case file.SizeVT() > 0 || header.Values(importNameHeader) != nil:
+	case file.SizeVT() > 0 || header.Values(importNameHeader) != nil || header.Get(importCheckedOffsetHeader) != "":
 		c.recordParseError("an imported file needs a non-empty %s", importNameHeader)
 	}
 	return nil

@@ -24,7 +24,7 @@ type keyLossCounter struct {
 	lastTimeUnixMs int64
 	// pinnedCount counts the unexpired batches that have a pinned record. They start below pinnedEndOffset.
 	pinnedCount, pinnedEndOffset uint64
-	// hasUncountedPins means that the state's PinnedCounts omit some pinned records: restored ones, or the later batches of a stream.
+	// hasUncountedPins means that the state's PinnedCounts omit some pinned records: restored or renewed ones, or the later batches of a stream.
 	hasUncountedPins bool
 	// Of the sequences in gaps, missingCount are not known to be prunable, and lostCount are known not to be.
 	gapCount, missingCount, lostCount uint64
@@ -53,6 +53,10 @@ func (c *keyLossCounter) isWithinKeyLifetime(timeUnixMs int64) bool {
 }
 
 func (c *keyLossCounter) observeRecord(record *pb.KeyRecord) {
+	if replica.IsRenewal(record) {
+		c.hasUncountedPins = true
+		return
+	}
 	offset := record.Result.GetOffset()
 	c.lastOffset, c.lastTimeUnixMs = max(c.lastOffset, offset), max(c.lastTimeUnixMs, record.TimeUnixMs)
 	c.hasUncountedPins = c.hasUncountedPins || record.StreamRun != nil

@@ -165,11 +165,11 @@ func isOrdinaryKey(record *pb.KeyRecord) bool {
 
 // isPruned reports whether the group has certainly given up record, which at least newerCount ordinary ones follow. The new replica prunes the rest.
 func (m *merger) isPruned(record *pb.KeyRecord, newerCount uint64) bool {
-	lifetime := replica.PinnedKeyLifetime
+	lifetime := replica.PinnedKeyLifetime + replica.RenewalInterval
 	if isOrdinaryKey(record) {
 		lifetime = replica.KeyLifetime
 	}
-	// Only an agreed time expires a key (I9).
-	isExpired := m.timeUncertaintyMs > 0 && m.timeUnixMs-m.timeUncertaintyMs-record.TimeUnixMs > lifetime.Milliseconds()
+	// Only an agreed time expires a key (I9). A later record may renew that of an import.
+	isExpired := !record.MayBeImport() && m.timeUncertaintyMs > 0 && m.timeUnixMs-m.timeUncertaintyMs-record.TimeUnixMs > lifetime.Milliseconds()
 	return isExpired || record.Result.Sequence <= m.log.CompleteKeyCount || (isOrdinaryKey(record) && newerCount >= replica.MaxKeyCount)
 }

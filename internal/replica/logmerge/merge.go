@@ -222,7 +222,7 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 		return m.appendBody(entry.Position, body)
 	}
 	// The ID of a lost record would make a rerun of its import a duplicate.
-	if keys := entry.Body.Command.GetAddImportId().GetKeys(); len(keys) > 0 && m.isLost(keys[0].Result.Offset) {
+	if keys := entry.Body.Command.GetAddImportId().GetKeys(); len(keys) > 0 && !replica.IsRenewal(keys[0]) && m.isLost(keys[0].Result.Offset) {
 		return m.appendBody(entry.Position, &pb.Entry{})
 	}
 	if entry.Body.Command.GetRestore() != nil {
@@ -311,7 +311,7 @@ func (m *merger) isLost(offset uint64) bool {
 // isKeyOfLostRecord is false for a stream, which a rerun would otherwise append twice.
 func (m *merger) isKeyOfLostRecord(record *pb.KeyRecord) bool {
 	offset := record.Result.GetOffset()
-	return record.StreamRun == nil && (m.isLost(offset) || offset >= m.getWholeBatchesEnd())
+	return record.StreamRun == nil && !replica.IsRenewal(record) && (m.isLost(offset) || offset >= m.getWholeBatchesEnd())
 }
 
 // clipKeys returns what remains of records in the merged log.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -20,19 +21,19 @@ import (
 // keyIndexValueName holds the ID of the last boot that had a complete index.
 const keyIndexValueName = "key-index-boot"
 
-func (s *Store) loadKeyIndexState() error {
-	value, err := s.GetValue(keyIndexValueName)
+func (s *Store) loadIndexState(valueName string, isComplete *atomic.Bool) error {
+	value, err := s.GetValue(valueName)
 	var markedSyncCount uint64
 	if len(value) == 8 {
 		markedSyncCount = s.history.earlierBoots[binary.BigEndian.Uint64(value)]
 	}
 	// Every boot advances the sync count, and a new store's is 0.
-	s.hasKeyIndex.Store(markedSyncCount == s.history.syncCount.Load())
+	isComplete.Store(markedSyncCount == s.history.syncCount.Load())
 	return err
 }
 
-func (s *Store) markKeyIndex(write *Write) {
-	write.SetValue(keyIndexValueName, appendUint64s(nil, s.config.BootID))
+func (s *Store) markIndex(write *Write, valueName string) {
+	write.SetValue(valueName, appendUint64s(nil, s.config.BootID))
 }
 
 // BuildKeyIndex passes commit the writes that build the key index again, unless
@@ -46,14 +47,14 @@ func (s *Store) BuildKeyIndex(commit func(*Write) error) error {
 	if err := commit(write); err != nil {
 		return err
 	}
-	err := s.updateKeys(makePrefixBounds(prefixKey), commit, func(key, value []byte, record *pb.KeyRecord) *operation {
-		return &operation{kind: operationSet, key: makeKey(prefixKeyIndex, getKeyPart(key, 0), record.Result.GetSequence()), value: slices.Clone(value)}
+	err := s.updateKeys(makePrefixBounds(prefixKey), commit, func(key, value []byte, record *pb.KeyRecord) []operation {
+		return []operation{{kind: operationSet, key: makeKey(prefixKeyIndex, getKeyPart(key, 0), record.Result.GetSequence()), value: slices.Clone(value)}}
 	})
 	if err != nil {
 		return err
 	}
 	write = &Write{}
-	s.markKeyIndex(write)
+	s.markIndex(write, keyIndexValueName)
 	err = commit(write)
 	s.hasKeyIndex.Store(err == nil)
 	return err

@@ -4,10 +4,6 @@ import "github.com/milvale/sidelog/internal/pb"
 
 // IsKeyReplaced reports whether a later record with the same hash is durable.
 func (s *Store) IsKeyReplaced(groupID uint64, record *pb.KeyRecord) (bool, error) {
-	value, err := getValue(s.reader, makeKeyRecordKey(groupID, record.KeyHash))
-	if value == nil {
-		return false, err
-	}
-	current, err := decodeKeyRecord(value)
+	current, err := s.GetKey(groupID, KeyHash(record.KeyHash))
 	return current.GetResult().GetSequence() > record.Result.GetSequence(), err
 }

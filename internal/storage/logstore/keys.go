@@ -20,6 +20,7 @@ const (
 	prefixTombstone    = 't' // group ID -> the highest removed replica ID
 	prefixValue        = 'v' // name -> a value of the node
 	prefixPeerPosition = 'w' // store ID -> boot ID, sync count
+	prefixImportIndex  = 'x' // group ID, TermKind, 16-byte value, inverted sequence -> nothing
 )
 
 // KeyHash identifies an idempotency key.

@@ -34,7 +34,7 @@ type Log struct {
 	files []sidestore.FileName
 	held  []*sidestore.Payload
 	// unsavedKeys holds the key records of writes that are not complete.
-	unsavedKeys    map[KeyHash]*pb.KeyRecord
+	unsavedKeys    PendingKeys
 	stagedSequence uint64
 	// recoveredSequence is that of the last key that recovery found stored, or 0.
 	recoveredSequence uint64
@@ -344,10 +344,7 @@ func (l *Log) TakeWrite() *Write {
 // Complete tells the log that a write which it produced is durable.
 func (l *Log) Complete(write *Write) {
 	for _, record := range write.keys {
-		// A later write may have replaced the record.
-		if hash := KeyHash(record.KeyHash); l.unsavedKeys[hash] == record {
-			delete(l.unsavedKeys, hash)
-		}
+		l.unsavedKeys.Remove(record)
 	}
 	if len(l.unsavedKeys) == 0 {
 		l.unsavedKeys = nil

@@ -12,9 +12,9 @@ import (
 func (l *Log) GetFirstCachedIndex() uint64 { return l.last.Index + 1 - uint64(len(l.cache)) }
 
 // CloneUnsavedKeys returns the key records that Store.GetKey may not find yet, or nil.
-func (l *Log) CloneUnsavedKeys() map[KeyHash]*pb.KeyRecord { return maps.Clone(l.unsavedKeys) }
+func (l *Log) CloneUnsavedKeys() PendingKeys { return maps.Clone(l.unsavedKeys) }
 
 // GetKey returns a group's saved key record, or nil. Any goroutine may call it.
 func (s *Store) GetKey(groupID uint64, hash KeyHash) (*pb.KeyRecord, error) {
-	return (&Log{store: s, groupID: groupID}).GetKey(hash)
+	return s.readKeyRecord(makeKeyRecordKey(groupID, hash[:]))
 }

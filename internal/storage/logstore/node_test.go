@@ -303,7 +303,10 @@ func listKeys(log *Log) (records []*pb.KeyRecord, err error) {
 		records = append(records, record)
 		return true
 	})
-	return slices.AppendSeq(records, maps.Values(log.unsavedKeys)), err
+	for _, unsaved := range log.unsavedKeys {
+		records = append(records, unsaved[len(unsaved)-1])
+	}
+	return records, err
 }
 
 // moveEntriesToPebble stores all entries as format 1 did. No write may be pending.

@@ -31,10 +31,10 @@ func TestDeleteKeysSkipsReusedKey(t *testing.T) {
 		n.runScript("key g2 id=2 offset=7\ncommit")
 		return n.store.Commit(write)
 	}))
-	pruned, err := n.logs[2].GetKey(KeyHash{1})
+	pruned, err := n.store.GetKey(2, KeyHash{1})
 	require.NoError(t, err)
 	require.Nil(t, pruned)
-	reused, err := n.logs[2].GetKey(KeyHash{2})
+	reused, err := n.store.GetKey(2, KeyHash{2})
 	require.NoError(t, err)
 	require.True(t, reused.GetResult().EqualVT(&pb.AppendResult{Offset: 7}))
 }

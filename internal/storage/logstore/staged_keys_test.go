@@ -1,6 +1,8 @@
 package logstore
 
 import (
+	"cmp"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,8 +12,10 @@ import (
 
 func requireKeySequence(t *testing.T, log *Log, id byte, expected uint64) {
 	t.Helper()
-	record, err := log.GetKey(KeyHash(makeKeyRecord(id, 0).KeyHash))
+	hash, unsaved := KeyHash(makeKeyRecord(id, 0).KeyHash), log.CloneUnsavedKeys()
+	stored, err := log.store.GetKey(log.groupID, hash)
 	require.NoError(t, err)
+	record := cmp.Or(unsaved.FindLatest(KeyTerm{TermKey, hash}, math.MaxUint64), stored)
 	require.Equal(t, expected, record.GetResult().GetSequence())
 }
 

@@ -17,7 +17,7 @@ func (l *Log) EstimateBytesAfter(index uint64) (sizeBytes uint64) {
 
 // EstimateKeyBytes returns the space of the key records in the database's tables. It may read their index blocks.
 func (s *Store) EstimateKeyBytes() (totalBytes uint64, err error) {
-	for _, prefix := range []byte{prefixKey, prefixKeyIndex} {
+	for _, prefix := range []byte{prefixKey, prefixKeyIndex, prefixImportIndex} {
 		sizeBytes, err := s.db.EstimateDiskUsage([]byte{prefix}, []byte{prefix + 1})
 		if err != nil {
 			return 0, err

@@ -98,12 +98,12 @@ var raftMutations = []mutation{
 	},
 	{
 		"keys-applied-during-read", "replica/keys.go",
-		[]edit{{"read.recordApplied(hash, key)", "_ = read"}},
+		[]edit{{"read.applied.Add(key)", "_ = read"}},
 		test{"testing/simulation", "TestKeyThatIsAppliedDuringItsReadIsADuplicate"},
 	},
 	{
 		"keys-unsaved-before-read", "replica/key_read.go",
-		[]edit{{"log.CloneUnsavedKeys()", "nil"}},
+		[]edit{{"r.log.CloneUnsavedKeys()", "nil"}},
 		test{"testing/simulation", "TestKeyThatIsUnsavedDuringItsReadIsADuplicate"},
 	},
 	{"no-key-read-on-worker", "replica/proposal.go", []edit{{"r.leader.keys.countReadyProposals(r.leader.queue);", "len(leader.queue);"}}, noWorkerReads},

@@ -21,7 +21,7 @@ type pieceState struct {
 
 func (n *node) ReadKeys(read *replica.KeyRead) {
 	n.scheduleReadStep(&n.pieces.areSuspended, func() {
-		read.Read(n.store)
+		read.Read()
 		n.c.record("key read", "store %d, group %d", n.id, read.GroupID)
 		n.scheduleReadStep(&n.pieces.areResultsSuspended, func() { n.post(func() { n.set.FinishKeyRead(read) }) })
 	})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/importer"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/logstore"
@@ -110,7 +111,7 @@ func (g *group) importAndAddIDs() {
 			}
 			n, file := g.chooseNode(), &api.ImportFile{Name: makeUploadID(c.allocateID()), NameIsId: true, Aliases: [][]byte{name}}
 			call(n, func(answer func(struct{}, *api.Error)) {
-				query := replica.ImportQuery{JobID: "job", File: file, Digest: o.digest}
+				query := importer.Request{JobID: "job", File: file, Digest: o.digest}
 				n.set.AddImportID(g.getTarget(), query, o.committed.Offset, func(err *api.Error) { answer(struct{}{}, err) })
 			}, func(_ struct{}, err *api.Error) {
 				c.check(err != nil || o.hasAddedID, "acknowledged is committed", "group %d: operation %d has no added ID", g.id, o.id)
