@@ -21,3 +21,8 @@ If that eviction fails, the next check fails again. Evicting before each check w
 records of 100 bytes in 200 groups took 3 to 5 s instead of 0.3 s.
 
 **Tests.** `TestRecountFindsDamageBelowThePageCache`, `TestDamageOnTheDeviceEvictsTheSegmentFromThePageCache` and `TestFsckReadsCachedFilesFromTheDevice`.
+
+**If direct I/O is refused,** the checks at first read the page cache again, without notice. A notice would have left the check blind, so a read of
+a segment or table now evicts its range first, rounded to the 2 MiB of the largest folio, and a side file is always evicted when its check opens it.
+Segments are not evicted while `O_DIRECT` is accepted, because the active one serves commits. A file system that accepts the flag and caches anyway,
+or that has a cache of its own, therefore still hides damage in segments. `TestChecksReadTheDeviceIfDirectIOIsRefused` counted 0 bytes from the device before.
