@@ -348,7 +348,7 @@ func (x *Routes) GetVersionAgesUs() []uint64 {
 type CreateGroupsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Groups []string               `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
-	// 3 or 5. 0 means 3.
+	// 3 or 5. 0 means 3. An existing group keeps its count, and gets CODE_CONFLICT if that is lower.
 	ReplicaCount uint32 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// Only supersedes the earlier deletions of existing groups, which a writer may do. A missing name gets CODE_GROUP_NOT_FOUND.
 	ExistingOnly  bool `protobuf:"varint,3,opt,name=existing_only,json=existingOnly,proto3" json:"existing_only,omitempty"`

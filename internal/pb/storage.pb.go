@@ -2432,8 +2432,6 @@ type ReplicaSummary struct {
 	NextOffset     uint64 `protobuf:"varint,10,opt,name=next_offset,json=nextOffset,proto3" json:"next_offset,omitempty"`
 	TotalSideBytes uint64 `protobuf:"varint,11,opt,name=total_side_bytes,json=totalSideBytes,proto3" json:"total_side_bytes,omitempty"`
 	Deleted        bool   `protobuf:"varint,12,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	// On a leader: the other members that have a problem.
-	LaggingStoreIds []uint64 `protobuf:"fixed64,13,rep,packed,name=lagging_store_ids,json=laggingStoreIds,proto3" json:"lagging_store_ids,omitempty"`
 	// On a leader: the most entries that any member lacks.
 	MaxLagEntries uint64 `protobuf:"varint,14,opt,name=max_lag_entries,json=maxLagEntries,proto3" json:"max_lag_entries,omitempty"`
 	FirstOffset   uint64 `protobuf:"varint,15,opt,name=first_offset,json=firstOffset,proto3" json:"first_offset,omitempty"`
@@ -2443,8 +2441,6 @@ type ReplicaSummary struct {
 	LastNextOffset uint64 `protobuf:"varint,18,opt,name=last_next_offset,json=lastNextOffset,proto3" json:"last_next_offset,omitempty"`
 	// On a leader: the members that are not healthy, itself included (I12).
 	Problems []*MemberProblem `protobuf:"bytes,19,rep,name=problems,proto3" json:"problems,omitempty"`
-	// False on a follower, and on a leader whose release fills only lagging_store_ids.
-	HasProblemList bool `protobuf:"varint,20,opt,name=has_problem_list,json=hasProblemList,proto3" json:"has_problem_list,omitempty"`
 	// The side files and entries of this replica that await repair.
 	DamagedFileCount uint64 `protobuf:"varint,21,opt,name=damaged_file_count,json=damagedFileCount,proto3" json:"damaged_file_count,omitempty"`
 	// Set while the replica applies nothing after applied_index (I14).
@@ -2573,13 +2569,6 @@ func (x *ReplicaSummary) GetDeleted() bool {
 	return false
 }
 
-func (x *ReplicaSummary) GetLaggingStoreIds() []uint64 {
-	if x != nil {
-		return x.LaggingStoreIds
-	}
-	return nil
-}
-
 func (x *ReplicaSummary) GetMaxLagEntries() uint64 {
 	if x != nil {
 		return x.MaxLagEntries
@@ -2620,13 +2609,6 @@ func (x *ReplicaSummary) GetProblems() []*MemberProblem {
 		return x.Problems
 	}
 	return nil
-}
-
-func (x *ReplicaSummary) GetHasProblemList() bool {
-	if x != nil {
-		return x.HasProblemList
-	}
-	return false
 }
 
 func (x *ReplicaSummary) GetDamagedFileCount() uint64 {
@@ -3121,7 +3103,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
 	"\x10through_sequence\x18\x03 \x01(\x04R\x0fthroughSequence\x12=\n" +
 	"\tproducers\x18\x04 \x03(\v2\x1f.sidelog.internal.ProducerStateR\tproducers\x122\n" +
-	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\xb5\a\n" +
+	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\xeb\x06\n" +
 	"\x0eReplicaSummary\x122\n" +
 	"\x05group\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12\x1d\n" +
 	"\n" +
@@ -3139,23 +3121,21 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"nextOffset\x12(\n" +
 	"\x10total_side_bytes\x18\v \x01(\x04R\x0etotalSideBytes\x12\x18\n" +
-	"\adeleted\x18\f \x01(\bR\adeleted\x12*\n" +
-	"\x11lagging_store_ids\x18\r \x03(\x06R\x0flaggingStoreIds\x12&\n" +
+	"\adeleted\x18\f \x01(\bR\adeleted\x12&\n" +
 	"\x0fmax_lag_entries\x18\x0e \x01(\x04R\rmaxLagEntries\x12!\n" +
 	"\ffirst_offset\x18\x0f \x01(\x04R\vfirstOffset\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x10 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x11 \x01(\x04R\blastTerm\x12(\n" +
 	"\x10last_next_offset\x18\x12 \x01(\x04R\x0elastNextOffset\x12;\n" +
-	"\bproblems\x18\x13 \x03(\v2\x1f.sidelog.internal.MemberProblemR\bproblems\x12(\n" +
-	"\x10has_problem_list\x18\x14 \x01(\bR\x0ehasProblemList\x12,\n" +
+	"\bproblems\x18\x13 \x03(\v2\x1f.sidelog.internal.MemberProblemR\bproblems\x12,\n" +
 	"\x12damaged_file_count\x18\x15 \x01(\x04R\x10damagedFileCount\x12\x1d\n" +
 	"\n" +
 	"halt_cause\x18\x1e \x01(\tR\thaltCause\x12(\n" +
 	"\x10has_damaged_tail\x18( \x01(\bR\x0ehasDamagedTail\x12%\n" +
 	"\x0ewithholds_vote\x18) \x01(\bR\rwithholdsVote\x12\x1d\n" +
 	"\n" +
-	"is_retired\x18- \x01(\bR\tisRetired\"_\n" +
+	"is_retired\x18- \x01(\bR\tisRetiredJ\x04\b\r\x10\x0eJ\x04\b\x14\x10\x15\"_\n" +
 	"\rMemberProblem\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x123\n" +
 	"\aproblem\x18\x02 \x01(\x0e2\x19.sidelog.internal.ProblemR\aproblem\"\xc5\x03\n" +

@@ -881,17 +881,11 @@ func (m *ReplicaSummary) CloneVT() *ReplicaSummary {
 	r.LastIndex = m.LastIndex
 	r.LastTerm = m.LastTerm
 	r.LastNextOffset = m.LastNextOffset
-	r.HasProblemList = m.HasProblemList
 	r.DamagedFileCount = m.DamagedFileCount
 	r.HaltCause = m.HaltCause
 	r.HasDamagedTail = m.HasDamagedTail
 	r.WithholdsVote = m.WithholdsVote
 	r.IsRetired = m.IsRetired
-	if rhs := m.LaggingStoreIds; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.LaggingStoreIds = tmpContainer
-	}
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]*MemberProblem, len(rhs))
 		for k, v := range rhs {
@@ -2351,15 +2345,6 @@ func (this *ReplicaSummary) EqualVT(that *ReplicaSummary) bool {
 	if this.Deleted != that.Deleted {
 		return false
 	}
-	if len(this.LaggingStoreIds) != len(that.LaggingStoreIds) {
-		return false
-	}
-	for i, vx := range this.LaggingStoreIds {
-		vy := that.LaggingStoreIds[i]
-		if vx != vy {
-			return false
-		}
-	}
 	if this.MaxLagEntries != that.MaxLagEntries {
 		return false
 	}
@@ -2391,9 +2376,6 @@ func (this *ReplicaSummary) EqualVT(that *ReplicaSummary) bool {
 				return false
 			}
 		}
-	}
-	if this.HasProblemList != that.HasProblemList {
-		return false
 	}
 	if this.DamagedFileCount != that.DamagedFileCount {
 		return false
@@ -4847,18 +4829,6 @@ func (m *ReplicaSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.HasProblemList {
-		i--
-		if m.HasProblemList {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
-	}
 	if len(m.Problems) > 0 {
 		for iNdEx := len(m.Problems) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Problems[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4903,15 +4873,6 @@ func (m *ReplicaSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLagEntries))
 		i--
 		dAtA[i] = 0x70
-	}
-	if len(m.LaggingStoreIds) > 0 {
-		for iNdEx := len(m.LaggingStoreIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LaggingStoreIds[iNdEx]))
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LaggingStoreIds)*8))
-		i--
-		dAtA[i] = 0x6a
 	}
 	if m.Deleted {
 		i--
@@ -6187,9 +6148,6 @@ func (m *ReplicaSummary) SizeVT() (n int) {
 	if m.Deleted {
 		n += 2
 	}
-	if len(m.LaggingStoreIds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.LaggingStoreIds)*8)) + len(m.LaggingStoreIds)*8
-	}
 	if m.MaxLagEntries != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLagEntries))
 	}
@@ -6210,9 +6168,6 @@ func (m *ReplicaSummary) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.HasProblemList {
-		n += 3
 	}
 	if m.DamagedFileCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DamagedFileCount))
@@ -11745,58 +11700,6 @@ func (m *ReplicaSummary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Deleted = bool(v != 0)
-		case 13:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.LaggingStoreIds = append(m.LaggingStoreIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.LaggingStoreIds) == 0 {
-					m.LaggingStoreIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.LaggingStoreIds = append(m.LaggingStoreIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field LaggingStoreIds", wireType)
-			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxLagEntries", wireType)
@@ -11926,26 +11829,6 @@ func (m *ReplicaSummary) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasProblemList", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasProblemList = bool(v != 0)
 		case 21:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DamagedFileCount", wireType)
@@ -17953,58 +17836,6 @@ func (m *ReplicaSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Deleted = bool(v != 0)
-		case 13:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.LaggingStoreIds = append(m.LaggingStoreIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.LaggingStoreIds) == 0 {
-					m.LaggingStoreIds = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.LaggingStoreIds = append(m.LaggingStoreIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field LaggingStoreIds", wireType)
-			}
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxLagEntries", wireType)
@@ -18134,26 +17965,6 @@ func (m *ReplicaSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasProblemList", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasProblemList = bool(v != 0)
 		case 21:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DamagedFileCount", wireType)

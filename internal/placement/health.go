@@ -61,9 +61,7 @@ func (l *leader) queryHealth(ctx context.Context, query healthQuery) map[uint64]
 				}
 				verdicts[groupID] = group.Judge(config, c.GetReplicaCount(groupID), requiredIndexes[groupID])
 				if query.needsSpace {
-					verdicts[groupID] = verdicts[groupID].WithFullStores(func(storeID uint64) bool {
-						return inventory.isFull[storeID] || c.IsFull(storeID) // An earlier release has its space only in its reports.
-					})
+					verdicts[groupID] = verdicts[groupID].WithFullStores(inventory.isStoreFull)
 				}
 				return query.isFinal(verdicts[groupID])
 			})

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptrace"
-	"net/url"
 	"strconv"
 	"strings"
 	"sync"
@@ -162,7 +161,7 @@ func (c *call) buildForwardedRequest(next hop, groupID uint64) *http.Request {
 	return &http.Request{Method: c.request.Method, URL: target, ProtoMajor: 1, ProtoMinor: 1, Header: header}
 }
 
-// decodeError also takes a response to HEAD, which has no body, and the redirect of a node of cluster version 2.
+// decodeError also takes a response to HEAD, which has no body.
 func decodeError(response *http.Response, content []byte) *api.Error {
 	var body struct{ Code, Message, Outcome string }
 	if json.Unmarshal(content, &body) != nil && response.Request.Method == http.MethodHead {
@@ -173,9 +172,7 @@ func decodeError(response *http.Response, content []byte) *api.Error {
 		Outcome: api.Outcome(api.Outcome_value["OUTCOME_"+strings.ToUpper(body.Outcome)]),
 		Message: cmp.Or(body.Message, response.Status), LeaderAddress: response.Header.Get(leaderHeader),
 	}
-	if location, err := url.Parse(response.Header.Get("Location")); err == nil && response.StatusCode == http.StatusTemporaryRedirect {
-		failure.Code, failure.Outcome, failure.LeaderAddress = api.Code_CODE_NOT_LEADER, api.Outcome_OUTCOME_REFUSED, location.Host
-	} else if body.Code == "" && response.StatusCode == http.StatusServiceUnavailable {
+	if body.Code == "" && response.StatusCode == http.StatusServiceUnavailable {
 		failure.Code = api.Code_CODE_UNAVAILABLE
 	}
 	return failure

@@ -1,10 +1,6 @@
 package health
 
-import (
-	"slices"
-
-	"github.com/milvale/sidelog/internal/pb"
-)
+import "github.com/milvale/sidelog/internal/pb"
 
 // Inventory is what the stores say about one group when they are asked directly.
 type Inventory struct {
@@ -43,10 +39,8 @@ func (i Inventory) Judge(config *pb.Descriptor, replicaCount int, requiredIndex 
 			IsReachable: i.IsReachable(storeID), Exists: summary.GetReplicaId() == config.FindStore(storeID).ReplicaId,
 			IsDamaged: summary.GetDamagedFileCount() > 0, IsHalted: summary.GetHaltCause() != "", Observed: FindProblem(leader.GetProblems(), storeID),
 		}
-		// A leader without a problem list names only the stores.
-		isBehind := summary.GetAppliedIndex() < requiredIndex || slices.Contains(leader.GetLaggingStoreIds(), storeID)
 		// The leader of an idle group does not notice that a voter has restarted from a possible copy.
-		isBehind = isBehind || summary.GetWithholdsVote()
+		isBehind := summary.GetAppliedIndex() < requiredIndex || summary.GetWithholdsVote()
 		if replica.Observed == pb.Problem_PROBLEM_NONE && isBehind {
 			replica.Observed = pb.Problem_PROBLEM_LAGGING
 		}

@@ -17,14 +17,16 @@ func TestInventoryVerdicts(t *testing.T) {
 		healthyCount int
 		reason       string
 	}{
-		"healthy":                              {func(replicas) {}, 3, ""},
-		"one entry behind, unnoticed so far":   {func(r replicas) { r[2].AppliedIndex-- }, 2, "node2 is behind its leader"},
-		"named by a leader of the old release": {func(r replicas) { r[1].LaggingStoreIds = []uint64{3} }, 2, "node3 is behind its leader"},
-		"withholds its vote after a reboot":    {func(r replicas) { r[2].WithholdsVote = true }, 2, "node2 is behind its leader"},
-		"missing replica":                      {func(r replicas) { delete(r, 2) }, 2, "node2 has no replica"},
-		"replica of a former membership":       {func(r replicas) { r[2].ReplicaId = 9 }, 2, "node2 has no replica"},
-		"damaged leader":                       {func(r replicas) { r[1].DamagedFileCount = 1 }, 2, "node1 has damaged side files, entries or tables"},
-		"no leader":                            {func(r replicas) { r[1].LeaderStoreId = 0 }, 0, "no leader"},
+		"healthy":                            {func(replicas) {}, 3, ""},
+		"one entry behind, unnoticed so far": {func(r replicas) { r[2].AppliedIndex-- }, 2, "node2 is behind its leader"},
+		"named by its leader": {func(r replicas) {
+			r[1].Problems = []*pb.MemberProblem{{StoreId: 3, Problem: pb.Problem_PROBLEM_LAGGING}}
+		}, 2, "node3 is behind its leader"},
+		"withholds its vote after a reboot": {func(r replicas) { r[2].WithholdsVote = true }, 2, "node2 is behind its leader"},
+		"missing replica":                   {func(r replicas) { delete(r, 2) }, 2, "node2 has no replica"},
+		"replica of a former membership":    {func(r replicas) { r[2].ReplicaId = 9 }, 2, "node2 has no replica"},
+		"damaged leader":                    {func(r replicas) { r[1].DamagedFileCount = 1 }, 2, "node1 has damaged side files, entries or tables"},
+		"no leader":                         {func(r replicas) { r[1].LeaderStoreId = 0 }, 0, "no leader"},
 		"learner": {func(r replicas) {
 			r[1].Group = r[1].Group.CloneVT()
 			r[1].Group.Index, r[1].Group.Members[2].Learner = 5, true

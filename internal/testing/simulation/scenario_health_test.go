@@ -36,7 +36,7 @@ func TestFollowerOneEntryBehindForGoodIsUnhealthy(t *testing.T) {
 		s.runFor(pb.MaxReplicaLag / 2)
 		require.Equal(t, pb.Problem_PROBLEM_NONE, s.getProblem(s.node3))
 		s.waitForProblem(pb.MaxReplicaLag, s.node3, pb.Problem_PROBLEM_LAGGING)
-		require.Equal(t, []uint64{s.node3.id}, s.node1.getSummary(s.g).LaggingStoreIds)
+		require.Len(t, s.node1.getSummary(s.g).Problems, 1)
 		s.network.shouldDrop = nil
 		s.waitForProblem(stepTimeout, s.node3, pb.Problem_PROBLEM_NONE)
 	})
