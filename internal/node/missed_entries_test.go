@@ -381,6 +381,21 @@ func TestFullFollowerResumesAnInterruptedFetchOfSnapshotKeys(t *testing.T) {
 	}, withSmallMemTables)
 }
 
+// The snapshot's state is ahead of its base, so its fetch brings the keys of the 500 retained entries too. The quorum
+// room holds all 1,600 keys once, and not those 500 twice. No flush of the default memtable enlarges it meanwhile.
+func TestFullFollowerIsNotChargedAgainForTheKeysOfItsSnapshot(t *testing.T) {
+	t.Parallel()
+	const truncatedCount, retainedCount = 1100, 500
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroupWithMissedKeys(truncatedCount), c.nodes[2]
+		g.appendKeys(truncatedCount, retainedCount)
+		follower.reduceQuorumRoomBelow(1 << 20)
+		c.nodes[1].stop()
+		require.NoError(t, g.tryTruncation(truncatedCount+retainedCount))
+		require.EqualValues(t, truncatedCount+retainedCount, g.countStoredKeys(follower))
+	}, func(n *testNode) { n.options.MaxDiskBytes = 2 << 30 })
+}
+
 // FUL-2, FUL-4.
 func TestTwoFullFollowersOfFiveCatchUpAfterEachFault(t *testing.T) {
 	t.Parallel()
