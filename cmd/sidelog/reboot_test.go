@@ -3,17 +3,24 @@ package main
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
+
+// replaceMount makes the node's next start that of a rebooted machine.
+func replaceMount(node *devcluster.Node) {
+	node.Command = append(node.Command, fmt.Sprint("--fault-mount-id=", len(node.Command)))
+}
 
 func rebootNode(t *testing.T, node *devcluster.Node) {
 	require.NoError(t, node.Kill())
-	node.Command = append(node.Command, fmt.Sprint("--fault-mount-id=", len(node.Command)))
+	replaceMount(node)
 	require.NoError(t, node.Restart(t.Context()))
 }
 
@@ -48,6 +55,64 @@ func TestStatusNamesTheVoterThatARebootedNodeAwaits(t *testing.T) {
 	})
 	require.NoError(t, down.Restart(t.Context()))
 	sh.withInput("second").run("append", "events")
+}
+
+// Each moved node knows the other only at its former address, and needs its log. --join names only a node that has not moved.
+func TestGroupsElectAfterTwoOfTheirDisksStartAtNewAddresses(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	sh.waitForMaxClusterVersion()
+	sh.run("group", "create", "events")
+	sh.withInput("first").run("append", "events")
+	devtest.KillNodes(t, cluster.Nodes[1:]...)
+	moveNodes(t, cluster.Nodes[0], cluster.Nodes[1:]...)
+	sh.withInput("second").run("append", "events")
+}
+
+// The joined node has no replica, so no moved node dials it as a peer.
+func TestMovedDisksFindEachOtherThroughANodeWithoutTheirGroups(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	sh.waitForMaxClusterVersion()
+	sh.run("group", "create", "events")
+	sh.withInput("first").run("append", "events")
+	joined, err := cluster.AddNode(t.Context())
+	require.NoError(t, err)
+	devtest.KillNodes(t, cluster.Nodes[:3]...)
+	moveNodes(t, joined, cluster.Nodes[:3]...)
+	sh.withInput("second").run("append", "events", "--addr", joined.Address)
+}
+
+// The moved nodes are no meta replicas, so no search for the meta leader leads to them.
+func TestMovedDisksFindEachOtherWithoutTheMetaGroup(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{NodeCount: 5})
+	sh.waitForMaxClusterVersion()
+	sh.run("group", "create", "events")
+	sh.withInput("first").run("append", "events")
+	waitForMetaVoters(sh, 1)
+	replicas := sh.getGroupStatus("events").Replicas
+	for _, address := range replicas[1:] {
+		added, err := cluster.AddNode(t.Context())
+		require.NoError(t, err)
+		sh.run("group", "move-replica", "events", address, added.Advertise, "--wait")
+	}
+	survivor, moved := cluster.FindNode(replicas[0]), cluster.Nodes[5:]
+	sh.run("node", "safe-to-stop", survivor.Advertise, "--wait")
+	devtest.KillNodes(t, slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *devcluster.Node) bool { return node == survivor })...)
+	moveNodes(t, survivor, moved...)
+	sh.withInput("second").run("append", "events", "--addr", survivor.Address)
+}
+
+// moveNodes starts stopped nodes on new mounts and addresses, with a --join that names only joined.
+func moveNodes(t *testing.T, joined *devcluster.Node, nodes ...*devcluster.Node) {
+	for index, address := range devtest.ReserveAddresses(t, len(nodes)) {
+		node := nodes[index]
+		node.SetAddress(address)
+		node.Command[slices.Index(node.Command, "--join")+1] = joined.Address
+		replaceMount(node)
+	}
+	devtest.StartNodes(t, nodes...)
 }
 
 func logContains(node *devcluster.Node, text string) bool {

@@ -32,6 +32,7 @@ type Node interface {
 	RecordUnusedGroupIDs(firstID, endID uint64)
 	SetAddresses(addresses map[uint64]string) error
 	ListAddresses() map[uint64]string
+	IsPeerLive(storeID uint64) bool
 	ConfirmDefaultRetention(retention *api.Retention, requestTime time.Time) error
 	GetReportSignal() <-chan struct{}
 	ListRevokedCertificates() security.RevocationList

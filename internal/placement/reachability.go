@@ -81,7 +81,7 @@ func (s *Service) observeProber(ctx context.Context, request *metapb.ProbeReques
 	if mayLead && request.Leading {
 		s.observeLeaderClaim(request.Address)
 	}
-	return s.addMissingAddresses(map[uint64]string{request.StoreId: request.Address})
+	return s.acceptAddress(request.StoreId, request.Address)
 }
 
 // suspectIfUnreachable spares an operator who has just stopped the node at address the wait for its timeout.

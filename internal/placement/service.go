@@ -132,6 +132,7 @@ func Start(config Config) (*Service, error) {
 	s.background.Go(s.runReporter)
 	s.background.Go(s.runMetaLog)
 	s.background.Go(s.runNameCheck)
+	s.background.Go(s.runAddressSearch)
 	if config.UsesCertificates {
 		s.background.Go(s.runRevocationGossip)
 	} else {
