@@ -132,7 +132,7 @@ func waitUntil(t *testing.T, condition func(*assert.CollectT)) {
 
 func (c testCaller) waitUntilReady(address string) {
 	waitUntil(c.t, func(check *assert.CollectT) {
-		response, err := c.newHTTPClient().Get(c.getURL(address, "/readyz"))
+		response, err := c.newHTTPClient().Get(c.getURL(address, "/readyz?serving"))
 		require.NoError(check, err)
 		defer response.Body.Close()
 		require.Equal(check, http.StatusOK, response.StatusCode)

@@ -96,10 +96,14 @@ func refuseUnknownRoute(_ http.ResponseWriter, r *http.Request) error {
 	return api.Refusedf(api.Code_CODE_NOT_FOUND, "no route for %s %.200q", r.Method, r.URL.Path)
 }
 
-func (s *server) handleReadiness(w http.ResponseWriter, _ *http.Request) {
-	_, err := s.getInstance()
+// handleReadiness reports whether another node may stop. With the parameter "serving", it reports only whether this one takes requests.
+func (s *server) handleReadiness(w http.ResponseWriter, r *http.Request) {
+	current, err := s.getInstance()
 	if err == nil && s.draining.Load() {
 		err = api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s is stopping", s.config.Advertise)
+	}
+	if err == nil && !r.URL.Query().Has("serving") {
+		err = current.node.CheckCaughtUp()
 	}
 	if err != nil {
 		writeError(w, api.AsError(err))

@@ -20,17 +20,24 @@ const (
 	attemptTimeout = 10 * time.Second
 )
 
-// WaitUntilReady waits until the node's /readyz answers 200.
+// WaitUntilReady waits until the node takes requests. Its replicas may still lag, so that a test's next fault can meet them.
 func (n *Node) WaitUntilReady(ctx context.Context) error {
-	return waitUntil(ctx, []*Node{n}, fmt.Sprintf("wait for node %d to become ready", n.Index), n.checkReady)
+	return n.waitForPath(ctx, "/readyz?serving")
 }
 
-func (n *Node) checkReady(ctx context.Context) error {
+// WaitUntilCaughtUp waits until the node's /readyz says that another node may stop.
+func (n *Node) WaitUntilCaughtUp(ctx context.Context) error { return n.waitForPath(ctx, "/readyz") }
+
+func (n *Node) waitForPath(ctx context.Context, path string) error {
+	return waitUntil(ctx, []*Node{n}, fmt.Sprintf("wait for %s of node %d", path, n.Index), func(ctx context.Context) error { return n.checkPath(ctx, path) })
+}
+
+func (n *Node) checkPath(ctx context.Context, path string) error {
 	scheme := "http"
 	if n.config.TLS != nil {
 		scheme = "https"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+"://"+n.Address+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+"://"+n.Address+path, nil)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"cmp"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+// CheckCaughtUp fails until the replicas of this start vote and have caught up, so that another node may stop.
+// It never fails again after that, or a fault elsewhere would take a serving node out of its load balancer.
+func (n *Node) CheckCaughtUp() error {
+	if readiness := n.readiness.Load(); readiness.PendingCount > 0 {
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "%d replicas of node %s have not caught up since its start; %s",
+			readiness.PendingCount, n.config.Address, readiness.Example)
+	}
+	return nil
+}
+
+// startReadinessUpdates takes the number of replicas that the start has loaded.
+func (n *Node) startReadinessUpdates(replicaCount int) {
+	n.readiness.Store(&replica.Readiness{PendingCount: replicaCount, Example: "their recovery has just finished"})
+	n.background.Go(func() {
+		// A call of a worker fails only if the node has stopped.
+		pending, err := queryAllWorkers(n.ctx, n.workers, replica.NewPendingReplicas)
+		for err == nil && n.readiness.Load().PendingCount > 0 && wakeup.Sleep(n.ctx, replica.TickInterval) {
+			err = n.updateReadiness(pending)
+		}
+	})
+}
+
+// updateReadiness takes the pending replicas of each worker.
+func (n *Node) updateReadiness(pending []*replica.PendingReplicas) error {
+	var total replica.Readiness
+	for i, w := range n.workers {
+		part, err := callWorker(n.ctx, w, func(_ *replica.Set, done func(replica.Readiness, *api.Error)) {
+			done(pending[i].UpdateReadiness(), nil)
+		})
+		if err != nil {
+			return err
+		}
+		total.PendingCount, total.Example = total.PendingCount+part.PendingCount, cmp.Or(total.Example, part.Example)
+	}
+	n.readiness.Store(&total)
+	return nil
+}
