@@ -1,14 +1,18 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
@@ -51,10 +55,80 @@ func TestStatusNamesTheVoterThatARebootedNodeAwaits(t *testing.T) {
 	rebootNode(t, rebooted)
 	waitUntil(t, "status and the log name the awaited node and the next step", func() bool {
 		stdout, _, _ := sh.tryRun("status", "--timeout", "5s")
-		return strings.Contains(stdout, "until they have the logs of "+down.Advertise) && strings.Contains(stdout, "is_copy") && logContains(rebooted, "is_copy")
+		return strings.Contains(stdout, "until they have the logs of "+down.Advertise) && strings.Contains(stdout, "--trust-disk (") && logContains(rebooted, "--trust-disk (")
 	})
 	require.NoError(t, down.Restart(t.Context()))
 	sh.withInput("second").run("append", "events")
+}
+
+// The node that is rebooted next stops as soon as the previous one is ready.
+func TestRolloutThatWaitsForReadinessLeavesEveryGroupWritable(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	sh.waitForMaxClusterVersion()
+	names := make([]string, 2000)
+	for index := range names {
+		names[index] = fmt.Sprint("group", index)
+	}
+	sh.run(append([]string{"group", "create"}, names...)...)
+	groups, err := devtest.NewClient(t, client.Config{Addresses: sh.addresses}).OpenGroups(t.Context(), names)
+	require.NoError(t, err)
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Stop())
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		var appends errgroup.Group
+		for _, group := range groups {
+			appends.Go(func() error {
+				_, err := group.Append(ctx, []byte("record"))
+				return err
+			})
+		}
+		require.NoError(t, appends.Wait(), "without node %d", node.Index)
+		cancel()
+		rebootNode(t, node)
+		require.NoError(t, node.WaitUntilCaughtUp(t.Context()))
+	}
+}
+
+func TestColdStartCompletesIfEachNodeWaitsForTheReadinessOfThePreviousOne(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	sh.waitForMaxClusterVersion()
+	sh.run("group", "create", "events")
+	sh.withInput("first").run("append", "events")
+	devtest.KillNodes(t, cluster.Nodes...)
+	for _, node := range cluster.Nodes {
+		rebootNode(t, node)
+		require.NoError(t, node.WaitUntilCaughtUp(t.Context()))
+	}
+	sh.withInput("second").run("append", "events")
+}
+
+// A power loss destroys one node, so the others would wait for it for ever.
+func TestTrustedDisksServeAfterAPowerLossThatDestroysANode(t *testing.T) {
+	t.Parallel()
+	for name, firstArgs := range map[string][]string{"set before": {"--trust-disk"}, "added during the wait": nil} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			sh, cluster := startCluster(t, devcluster.Config{ExtraArgs: firstArgs})
+			sh.waitForMaxClusterVersion()
+			sh.run("group", "create", "events")
+			sh.withInput("first").run("append", "events")
+			devtest.KillNodes(t, cluster.Nodes...)
+			for _, node := range cluster.Nodes[:2] {
+				rebootNode(t, node)
+			}
+			if firstArgs == nil {
+				for _, node := range cluster.Nodes[:2] {
+					waitUntil(t, "the log recommends the flag", func() bool { return logContains(node, "--trust-disk (") })
+					node.Command = append(node.Command, "--trust-disk")
+					require.NoError(t, node.Restart(t.Context()))
+				}
+			}
+			sh.withInput("second").run("append", "events")
+			require.Equal(t, "first\nsecond\n", sh.run("read", "events", "--from", "0"))
+		})
+	}
 }
 
 // Each moved node knows the other only at its former address, and needs its log. --join names only a node that has not moved.

@@ -24,14 +24,18 @@ func (n *Node) bindMainStore() error {
 	if n.directory.IsRecordCorrected() {
 		n.config.Logger.Warn("corrected a flipped bit", "path", n.directory.Join(identity.RecordFileName))
 	}
-	copyCause, err := n.directory.BindMainStore(n.store, cmp.Or(n.config.MountID, n.directory.ReadMountID()))
+	mountID := cmp.Or(n.config.MountID, n.directory.ReadMountID())
+	if n.config.TrustsDisk {
+		mountID = identity.TrustedMountID
+	}
+	copyCause, err := n.directory.BindMainStore(n.store, mountID)
 	if err != nil {
 		return err
 	}
 	if copyCause != "" {
 		n.config.Logger.Warn("the data directory may be outdated; each replica compares its log with the other voters' before it votes", "cause", copyCause)
 	}
-	if err := n.directory.CheckStampDevice(); err != nil {
+	if err := n.directory.CheckStampDevice(); err != nil && !n.config.TrustsDisk {
 		n.config.Logger.Warn("--stamp-dir may be restored together with the data, so after a reboot the replicas wait for all other voters", "cause", err)
 	}
 	record := n.directory.GetRecord()

@@ -32,8 +32,9 @@ type Config struct {
 	Zone      string
 	// Join lists addresses of nodes in the cluster.
 	Join []string
-	// StampDirectory is optional; see node.Config.
+	// StampDirectory and TrustsDisk are optional; see node.Config.
 	StampDirectory string
+	TrustsDisk     bool
 	// MaxDiskBytes caps the data directory. 0 means the file system's capacity.
 	MaxDiskBytes   int64
 	MaxRecordBytes int64

@@ -47,6 +47,7 @@ func (s *server) openInstance() (*instance, error) {
 		},
 		OnRevocation:   s.revokeCertificates,
 		StampDirectory: config.StampDirectory,
+		TrustsDisk:     config.TrustsDisk,
 		MountID:        config.FaultMountID,
 		MaxDiskBytes:   config.MaxDiskBytes,
 		MaxRecordBytes: config.MaxRecordBytes,

@@ -1,0 +1,69 @@
+package node
+
+import "testing"
+
+func withTrustedDisk(n *testNode) { n.options.TrustsDisk = true }
+
+func TestMajorityOfTrustedDisksElectsAfterEachPowerLoss(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		c.nodes[0].stop()
+		for offset := range uint64(2) {
+			g.appendRecords(generateData(byte(offset), 100))
+			for _, n := range c.nodes[1:] {
+				n.stopOnCrashImage()
+			}
+			for _, n := range c.nodes[1:] {
+				n.startAfterReboot()
+			}
+			g.requireRecords(g.getLeader(), offset, generateData(byte(offset), 100))
+		}
+	}, withTrustedDisk)
+}
+
+func TestTrustEndsAWaitAndLastsOnlyAsLongAsItIsSet(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		g.appendRecords([]byte("acknowledged"))
+		c.stopNodes()
+		c.nodes[1].start()
+		n.startAfterReboot()
+		g.requireNoLeader(c.nodes[1], n)
+		n.options.TrustsDisk = true
+		n.restart()
+		g.appendRecords([]byte("without node 0"))
+		g.requireRecords(n, 0, []byte("acknowledged"))
+
+		n.stop()
+		n.options.TrustsDisk = false
+		n.startAfterReboot()
+		g.requireNoLeader(c.nodes[1], n)
+	})
+}
+
+// The copy is from before or after the flag was set. Neither the start that detects it nor the next one lets it vote.
+func TestRestoredFilesOnATrustedDiskDoNotVote(t *testing.T) {
+	for _, wasTrusted := range []bool{false, true} {
+		runCluster(t, func(t *testing.T, c *testCluster) {
+			g := c.createGroup()
+			holder, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+			lagging.stop()
+			restored.stop()
+			restored.runScript(`cp -a $DIR $COPY`)
+			restored.options.TrustsDisk = true
+			restored.start()
+			g.appendRecords([]byte("acknowledged"))
+			c.stopNodes()
+
+			restored.runScript(`rm -r $DIR; cp -a $COPY $DIR`)
+			lagging.start()
+			for range 2 {
+				restored.stop()
+				restored.startAfterReboot()
+				g.requireNoLeader(lagging, restored)
+			}
+			holder.start()
+			g.requireRecords(lagging, 0, []byte("acknowledged"))
+		}, withRealDirectory, func(n *testNode) { n.options.TrustsDisk = wasTrusted })
+	}
+}
