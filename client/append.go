@@ -43,7 +43,8 @@ type appendSettings struct {
 	importFile           *api.ImportFile
 	stream               *api.StreamPosition
 	restoredTimeUnixMs   *int64
-	refuseIfRestored     bool
+	checkedOffset        *uint64
+	hasUncheckedDigest   bool
 	// isBlocking is set if the caller waits for the result.
 	isBlocking bool
 }
@@ -105,7 +106,7 @@ func (s *appendSettings) fillOptions(options *api.AppendOptions) {
 	options.IdempotencyKey, options.Epoch = s.key, s.epoch
 	options.ExpectedOffset, options.SnapshotCoversBefore = s.expectedOffset, s.snapshotCoversBefore
 	options.JobId, options.ImportFile, options.Stream = s.jobID, s.importFile, s.stream
-	options.RefuseIfRestored = s.refuseIfRestored
+	options.CheckedOffset, options.HasUncheckedDigest = s.checkedOffset, s.hasUncheckedDigest
 	options.RestoredTimeUnixMs = s.restoredTimeUnixMs
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -29,22 +30,14 @@ type ImportFile struct {
 	// A file that was saved with this SHA256 is not read, and need not exist any more.
 	ExpectedSizeBytes *int64
 	SHA256            []byte
-	// Name identifies the file. The default is Path relative to Directory, or its
-	// base name. Only with the default is the file recognized by its path as well.
+	// Name, if set, identifies the file instead of its path, and must be unique within the
+	// group. The default name is Path relative to Directory, or its base name.
 	Name string
-	// ID replaces Name. It must be unique within the job and the group, and the
-	// file is also recognized if it was saved without an ID. It needs cluster version 3.
+	// ID replaces Name, and identifies the file wherever it moves. It must be unique within
+	// the job and the group. The file is also recognized at the path from which it was saved without an ID.
 	ID string
 	// Directory is the imported directory that holds Path, if any.
 	Directory string
-	// RelativePath is Path as a manifest has it. It is only stored, for `sidelog import-status` on other machines.
-	RelativePath string
-	// Copy is the file's ImportResult.Copy from an import of the full list, if this list is a part of it.
-	Copy *uint32
-	// OtherOffsets holds the records of the saved files that this part of the list omits. If one has the
-	// name and bytes of a file with Copy, ID or a shared name, that file is a further copy instead of being ambiguous.
-	// Nor is a file ambiguous because its path ends with the name of such a record.
-	OtherOffsets []OffsetRange
 	// SavedOffsets holds records of the saved files that this list omits, if it is a part of a longer one.
 	// They make no file ambiguous. The union over the files of a group counts, so one of them can carry all.
 	SavedOffsets []OffsetRange
@@ -58,6 +51,13 @@ type ImportFile struct {
 	Err error
 	// Options may set the epoch, or replace the record's metadata, which is GetName by default.
 	Options []AppendOption
+
+	// Deprecated: OtherOffsets is the former name of SavedOffsets.
+	OtherOffsets []OffsetRange
+	// Deprecated: RelativePath is ignored.
+	RelativePath string
+	// Deprecated: Copy is ignored.
+	Copy *uint32
 }
 
 // Assumption is what the caller knows about an ambiguous file.
@@ -70,6 +70,9 @@ const (
 	AssumeNew
 	// AssumeSaved makes the file a duplicate of a record with its bytes. Each record stands for one file.
 	AssumeSaved
+	// AssumeSameName is AssumeSaved for a record whose name is the file's name or an end of its
+	// path. With a job ID, no correction may have superseded that record.
+	AssumeSameName
 )
 
 // OffsetRange holds the offsets from First through Last.
@@ -106,7 +109,7 @@ const (
 
 // ImportOptions configures an Import. Callbacks for different files run concurrently.
 type ImportOptions struct {
-	// JobID names the import. Within a job, only a correction changes the bytes of a name.
+	// JobID names the import. Within a job, only a correction changes the bytes of a file.
 	// Change the ID to import the same files again. Readers get it as Record.JobId.
 	JobID string
 	// MaxInFlight bounds the files that are being read, sent or committed. If it
@@ -122,10 +125,10 @@ type ImportOptions struct {
 	CreateGroups bool
 	// ReplicaCount is that of the created groups: 3 or 5; 0 means 3.
 	ReplicaCount int
-	// SkipAmbiguous reports an ambiguous file as a duplicate instead of failing. It implies HashAll.
+	// SkipAmbiguous makes AssumeSameName the default Assumption. A missing file with an Assumption is read before the first is sent.
 	SkipAmbiguous bool
 	// HashAll reads the missing files too before the first is sent, so that a plan also
-	// finds a wrong SHA256, and the files that were saved before cluster version 2.
+	// finds a wrong SHA256, and each large file that is ambiguous only by its bytes.
 	HashAll bool
 	// AllowOpenFiles accepts a file that some process has open for writing.
 	AllowOpenFiles bool
@@ -146,26 +149,28 @@ type ImportResult struct {
 	AppendResult
 	SizeBytes int64
 	Digest    []byte
-	// MovedFrom is the former path of a duplicate that has been moved.
-	MovedFrom string
 	// IsAmbiguous is set if the file may or may not be the earlier record that AppendResult locates.
 	IsAmbiguous bool
 	// IsAssumed is set if Assumption or SkipAmbiguous has made the file a duplicate. A later import needs that override again.
 	IsAssumed bool
+	// MustStayListed is set for a duplicate that a part of the list cannot replace by an element of SavedOffsets.
+	MustStayListed bool
 	// Conflict is set if Err is the CODE_KEY_CONFLICT of this file itself.
 	Conflict *ImportConflict
 	// SavedTime is when a duplicate that the check has found was saved.
 	SavedTime time.Time
 	// IsBlocked is set if Err is the consequence of another file's failure.
 	IsBlocked bool
-	// HasRecord is set if the file is a duplicate, and Err only kept the group from storing its new path, inode or ID.
-	// A retry in a part of the list must omit IsCorrection, which would save the file again if that part lacks its successor.
-	HasRecord bool
-	// Copy is set if the identity of a failed file depends on files of the full list that have not failed.
-	Copy *uint32
 	// Err is CODE_KEY_CONFLICT for a file that is ambiguous or differs from the saved one, and
 	// CODE_CONFLICT for a file that was skipped because an earlier file of its group failed.
 	Err error
+
+	// Deprecated: MovedFrom is always empty. A moved file is ambiguous.
+	MovedFrom string
+	// Deprecated: HasRecord is always false.
+	HasRecord bool
+	// Deprecated: Copy is always nil.
+	Copy *uint32
 }
 
 // ImportConflict describes the record because of which a file is refused, and the overrides that would resolve that.
@@ -220,6 +225,10 @@ func (c *Client) PlanImport(ctx context.Context, files []ImportFile, options Imp
 func (p *ImportPlan) Run(ctx context.Context) ([]ImportResult, error) {
 	if results, err := p.Results(); err != nil {
 		return results, err
+	}
+	// A second check renews the records of the saved files, which PlanImport must not do.
+	for _, g := range p.groups {
+		g.isChecked = g.isChecked && !slices.ContainsFunc(g.distinct, func(f *plannedFile) bool { return f.result.Duplicate })
 	}
 	runImport(ctx, p, false)
 	return p.Results()

@@ -8,12 +8,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
-	"slices"
+	"syscall"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/importer"
 	"github.com/milvale/sidelog/internal/localpath"
-	"github.com/milvale/sidelog/internal/sourceid"
 )
 
 // plannedFile is what an import knows of one listed file.
@@ -23,34 +22,36 @@ type plannedFile struct {
 	// index is the file's position in the import's list.
 	index    int
 	identity *api.ImportFile
-	// localID and fileSystem are zero values until the fingerprints of a local file have been read.
-	localID    sourceid.File
-	fileSystem sourceid.FileSystem
 	// info is the version that the import saves. It is nil until the source has been inspected.
 	info *ObjectInfo
-	// firstListing is set if an earlier ImportFile of the group is the same file.
-	firstListing *plannedFile
-	// check is the leader's latest answer, until the group's check has ended.
-	check  *api.ImportCheck
-	result ImportResult
-	// aliasMatch outlasts the removal of its alias from identity.
-	aliasMatch *aliasMatch
+	// laterListings holds the later ImportFiles of the group that are the same file. They have isRepeated, and get this result.
+	laterListings []*plannedFile
+	result        ImportResult
+	// checkedOffset and checkedState are those of the latest check, and refusedState that of the latest refused append.
+	checkedOffset *uint64
+	checkedState  checkedState
+	refusedState  *checkedState
 	// progressBytes is how far the hashing, and after it the sending, has ever come. Only a rise is progress.
 	progressBytes int64
 	// uploadID is the same in every turn, so that a later one finds the staged bytes.
 	uploadID []byte
-	// dependsOnList is set if other files of the list affect identity.
-	dependsOnList bool
-	// followsIDListing is set if an earlier ImportFile of the group has the same source and an ID.
-	followsIDListing bool
-	// lacksID is set for a duplicate whose ID the group has yet to store, and lacksLocation likewise for its path or inode. Its turn does that, and sends no bytes.
-	lacksID, lacksLocation bool
-	// isHashed is set once result.Digest comes from the source, and not from a record with the same SHA-256.
-	isHashed bool
+	// isIdentified is set if identity is valid.
+	isIdentified, isRepeated bool
+	// isAbsent is set if the source does not exist, which a saved file with a SHA-256 need not, nor any file of a status.
+	isAbsent bool
+	// lacksID is set for a duplicate whose ID the group has yet to store. Its turn does that, and sends no bytes.
+	lacksID bool
 	// isUnknown is set once a turn has failed with an unknown outcome.
 	isUnknown bool
 	// isStarted and isDone are set by the calls of OnStart and OnDone.
 	isStarted, isDone bool
+}
+
+// checkedState is what a check knew when it found a file missing.
+type checkedState struct {
+	otherRunsEndOffset uint64
+	// isDigestChecked is set if the check has fetched the records with the file's digest.
+	isDigestChecked bool
 }
 
 func (f *plannedFile) getStore() ObjectStore {
@@ -65,86 +66,97 @@ func (f *plannedFile) getStore() ObjectStore {
 
 // identify sets the file's identity. The file need not exist.
 func (f *plannedFile) identify() error {
-	f.identity = &api.ImportFile{Name: []byte(f.GetName()), NameIsId: f.ID != "", Sha256: f.SHA256, Copy: f.getMinCopy(), RelativePath: []byte(f.RelativePath), RunId: f.plan.runID}
+	f.identity = &api.ImportFile{Name: []byte(f.GetName()), NameIsId: f.ID != "", Sha256: f.SHA256, RunId: f.plan.runID}
+	if f.ExpectedSizeBytes != nil && f.plan.isStatus() {
+		f.result.SizeBytes = *f.ExpectedSizeBytes
+	}
 	switch {
-	case f.Err != nil:
+	case f.Err != nil && (!f.plan.isStatus() || !errors.Is(f.Err, fs.ErrNotExist)):
 		return &localError{api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "%v", f.Err), f.Err}
 	case f.SizeBytes < 0:
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "upload has a negative size: %d", f.SizeBytes)
 	case f.Source != nil, f.Name != "" && f.ID == "":
 		// A caller that names the file may reuse its path for other files.
 	case f.Store != nil:
-		f.setSource(f.Path, f.Path)
+		f.identity.Source = []byte(f.Path)
 	default:
-		absolutePath, absoluteError := localpath.MakeAbsolute(f.Path)
+		listedPath, absoluteError := localpath.MakeAbsolute(f.Path)
 		source, err := f.plan.directories.resolvePath(f.Path)
+		if f.plan.isStatus() && isInvisible(err) {
+			source, err = listedPath, nil
+		}
 		if err := cmp.Or(absoluteError, err); err != nil {
 			return newOpenError(err)
 		}
-		f.setSource(source, absolutePath)
-	}
-	settings := f.buildSettings(make([]byte, api.DigestBytes))
-	return cmp.Or(f.identity.Validate(), settings.validate())
-}
-
-func (f *plannedFile) getMinCopy() uint32 {
-	if f.Copy == nil {
-		return 0
-	}
-	return *f.Copy
-}
-
-func (f *plannedFile) setSource(source, listedPath string) {
-	identity := f.identity
-	if identity.Source = []byte(source); listedPath != source {
-		identity.ListedPath = []byte(listedPath)
-	}
-	if f.Copy != nil {
-		return // An alias may be the name of a file that only the full list has.
-	}
-	// A file's name is some end of its path, depending on what was listed.
-	for _, path := range [][]byte{identity.Source, identity.ListedPath} {
-		for index := len(path) - 1; index >= 0 && len(identity.Aliases) < api.MaxImportAliases; index-- {
-			alias := path[index+1:]
-			if path[index] == '/' && !slices.ContainsFunc(identity.Aliases, func(other []byte) bool { return bytes.Equal(other, alias) }) {
-				identity.Aliases = append(identity.Aliases, alias)
-			}
+		if f.identity.Source = []byte(source); listedPath != source {
+			f.identity.ListedPath = []byte(listedPath)
 		}
 	}
+	settings := f.buildSettings()
+	err := cmp.Or(f.identity.Validate(), settings.validate())
+	f.isIdentified = err == nil
+	return err
 }
 
-// removeAliases drops the file's own name, and the aliases that stand for other files.
-func (f *plannedFile) removeAliases(isTaken func(alias string) bool) {
-	f.identity.Aliases = slices.DeleteFunc(f.identity.Aliases, func(alias []byte) bool {
-		isOwn := bytes.Equal(alias, f.identity.Name)
-		isOther := !isOwn && isTaken(string(alias))
-		f.dependsOnList = f.dependsOnList || isOther
-		return isOwn || isOther
-	})
+// isInvisible reports whether the error of a Stat means that this process cannot see the source.
+func isInvisible(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR)
 }
 
-// inspect sets the file's version and size, unless it has them.
-func (f *plannedFile) inspect(ctx context.Context) error {
-	if f.info != nil {
+// prepare inspects the source, unless its SHA-256 or, in a status, its path may decide without that.
+func (f *plannedFile) prepare(ctx context.Context) error {
+	isStatus := f.plan.isStatus()
+	if f.Source == nil && f.Store == nil && f.info == nil && (isStatus || f.hasSHA256()) {
+		_, err := os.Stat(f.Path)
+		f.isAbsent = errors.Is(err, fs.ErrNotExist) || isStatus && isInvisible(err)
+		f.plan.reportCheck(f.plan.checkCount == 1)
+	}
+	if f.info != nil || f.isAbsent || f.hasSHA256() || isStatus && f.Store != nil {
 		return nil
 	}
+	return f.inspect(ctx)
+}
+
+// inspect sets the file's version and size. In a status, the first inspection of an object may set isAbsent instead.
+func (f *plannedFile) inspect(ctx context.Context) error {
 	info, err := f.getStore().Stat(ctx, f.Path)
-	if err != nil {
+	isOptional := f.plan.isStatus() && f.Store != nil && isInvisible(err) || f.hasSHA256() && errors.Is(err, fs.ErrNotExist)
+	if isOptional && !f.isAbsent {
+		f.isAbsent = true
+		return nil
+	} else if err != nil {
 		return newOpenError(err)
 	}
 	f.plan.reportCheck(true)
-	if f.info = &info; f.Source == nil && f.Store == nil {
-		id, err := sourceid.IdentifyFile(f.Path)
-		if err != nil {
-			return newOpenError(err)
-		}
-		f.setFingerprints(id)
-		f.identity.SourceVersion = id.Version
-	} else {
-		f.identity.SourceVersion = sourceid.HashETag(info.Version)
+	if f.info, f.isAbsent, f.identity.SizeBytes = &info, false, new(uint64(info.SizeBytes)); f.Source == nil && f.Store != nil {
+		f.identity.SourceVersion = hashETag(info.Version)
 	}
-	f.identity.SizeBytes = new(uint64(info.SizeBytes))
 	return f.setSize(info.SizeBytes)
+}
+
+// isHashedEarly reports whether a missing file is hashed in the check instead of its turn. After a
+// refused append all are, so that one further check finds every ambiguous file of the group.
+func (f *plannedFile) isHashedEarly() bool {
+	return f.plan.options.HashAll || f.plan.hasRefusedAppend || f.plan.isStatus() || f.isInline() && f.Store == nil
+}
+
+func (f *plannedFile) buildRow() importer.Row {
+	row := importer.Row{
+		Name: string(f.identity.Name), ID: f.ID, Path: string(f.identity.Source), ListedPath: string(f.identity.ListedPath),
+		Digest: f.result.Digest, SHA256: f.SHA256, SizeBytes: f.identity.SizeBytes, SourceVersion: f.identity.SourceVersion,
+		IsAbsent: f.isAbsent, IsCorrection: f.IsCorrection, CorrectsOffset: f.CorrectsOffset, Assumption: ruleAssumptions[f.Assumption],
+	}
+	if row.SizeBytes == nil && f.ExpectedSizeBytes != nil {
+		row.SizeBytes = new(uint64(*f.ExpectedSizeBytes))
+	}
+	if f.Assumption == AssumeNothing && f.plan.options.SkipAmbiguous {
+		row.Assumption = importer.AssumeSavedIfSameName
+	}
+	return row
+}
+
+var ruleAssumptions = [...]importer.Assumption{
+	AssumeNothing: importer.AssumeNothing, AssumeNew: importer.AssumeNew, AssumeSaved: importer.AssumeSaved, AssumeSameName: importer.AssumeSavedIfSameName,
 }
 
 func (f *plannedFile) setSize(sizeBytes int64) error {
@@ -154,82 +166,50 @@ func (f *plannedFile) setSize(sizeBytes int64) error {
 	return nil
 }
 
-// listingKey is equal for two ImportFiles of a group that are the same file.
-type listingKey struct{ path, name, metadata string }
+// listingKey identifies an ImportFile within its group.
+type listingKey struct{ path, name, id string }
 
-// getListingKey returns a key with an empty path for a Source, which is never listed twice.
+// getListingKey returns a key without the ID. Its path is empty for a Source, which is never listed twice.
 func (f *plannedFile) getListingKey() listingKey {
-	key := listingKey{path: string(f.identity.Source), name: cmp.Or(f.ID, f.Name)}
-	if key.path == "" && f.Source == nil {
-		key.path = localpath.Clean(f.Path)
+	if len(f.identity.Source) > 0 || f.Source != nil {
+		return listingKey{path: string(f.identity.Source)}
 	}
-	if metadata := f.buildSettings(nil).metadata; !bytes.Equal(metadata, f.identity.Name) {
-		key.metadata = string(metadata)
-	}
-	return key
+	return listingKey{path: localpath.Clean(f.Path), name: f.Name}
 }
 
-// mergeListing gives the file what a later listing of it expects.
-func (f *plannedFile) mergeListing(later *plannedFile) error {
+// addExpectations gives the file what a later listing of it has.
+func (f *plannedFile) addExpectations(later *plannedFile) error {
+	if f.ID == "" && later.ID != "" {
+		f.ID, f.identity.Name, f.identity.NameIsId = later.ID, later.identity.Name, true
+	}
 	if len(f.SHA256) == 0 {
 		f.SHA256, f.identity.Sha256 = later.SHA256, later.SHA256
 	}
-	f.ExpectedSizeBytes, f.IsCorrection = cmp.Or(f.ExpectedSizeBytes, later.ExpectedSizeBytes), f.IsCorrection || later.IsCorrection
-	if len(later.SHA256) > 0 && !bytes.Equal(f.SHA256, later.SHA256) || later.ExpectedSizeBytes != nil && *f.ExpectedSizeBytes != *later.ExpectedSizeBytes {
-		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "file %.140q is listed again with another size or SHA-256", f.identity.Name)
-	}
-	return nil
-}
-
-// wasMovedFrom reports whether the file is the one of check's record under another path. That the
-// former path is missing proves nothing without a fingerprint, since it may be another host's.
-func (f *plannedFile) wasMovedFrom(check *api.ImportCheck) bool {
-	saved, location := check.SavedAs, check.LastLocation
-	source, fingerprint := string(saved.GetSource()), saved.GetFingerprint()
+	f.ExpectedSizeBytes, f.CorrectsOffset = cmp.Or(f.ExpectedSizeBytes, later.ExpectedSizeBytes), cmp.Or(f.CorrectsOffset, later.CorrectsOffset)
+	f.IsCorrection, f.Assumption = f.IsCorrection || later.IsCorrection, cmp.Or(f.Assumption, later.Assumption)
+	var difference string
 	switch {
-	case !filepath.IsAbs(source) || f.identity.Fingerprint == 0 || f.identity.HasHardLinks && !f.isLastReportedLink(check):
-		return false
-	case f.hasInodeOf(location) || f.hasPathOf(location):
-		fingerprint = location.Fingerprint
-	case location != nil && (string(location.Source) != source || fingerprint == 0):
-		return false // The saved inode stays valid only while the last path is the saved source.
-	case fingerprint != f.identity.Fingerprint && (fingerprint != 0 || f.ID != ""):
-		return false
-	case saved.HasHardLinks || saved.EntryFingerprint != 0 && saved.EntryFingerprint != f.identity.EntryFingerprint:
-		return false // It may be another link.
+	case len(later.SHA256) > 0 && !bytes.Equal(f.SHA256, later.SHA256), later.ExpectedSizeBytes != nil && *f.ExpectedSizeBytes != *later.ExpectedSizeBytes:
+		difference = "size or SHA-256"
+	case later.Assumption != AssumeNothing && later.Assumption != f.Assumption, later.CorrectsOffset != nil && *f.CorrectsOffset != *later.CorrectsOffset:
+		difference = "assumption or offset to correct"
+	case !bytes.Equal(applyOptions(f.Options).metadata, applyOptions(later.Options).metadata):
+		difference = "value of its metadata"
+	default:
+		return nil
 	}
-	_, err := os.Stat(source)
-	isProven := fingerprint != 0 && (f.hasPathOf(location) || f.localID.ExcludesInodeReuse(saved.SourceVersion))
-	return isProven && errors.Is(err, fs.ErrNotExist) && f.hasFileSystemOf(check) || f.isSameFile(source)
+	return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "file %.140q is listed again with another %s", f.identity.Name, difference)
 }
 
-// isSameFile reports whether path has the file's inode.
-func (f *plannedFile) isSameFile(path string) bool {
-	other, _ := os.Stat(path) // A missing file is the same as no other.
-	current, _ := os.Stat(f.Path)
-	return os.SameFile(other, current)
-}
+func (f *plannedFile) isMissing() bool    { return f.result.Err == nil && !f.result.Duplicate }
+func (f *plannedFile) isInline() bool     { return f.result.SizeBytes < api.SideloadThresholdBytes }
+func (f *plannedFile) hasSHA256() bool    { return len(f.SHA256) > 0 }
+func (f *plannedFile) isCorrection() bool { return f.IsCorrection || f.CorrectsOffset != nil }
 
-// isSavedFromSource reports whether the group has the file's bytes from this very path.
-func (f *plannedFile) isSavedFromSource() bool {
-	return f.isSaved() && len(f.identity.Source) > 0 && bytes.Equal(f.check.SavedAs.GetSource(), f.identity.Source)
-}
-
-func (f *plannedFile) isSaved() bool   { return f.check.GetState() == api.ImportCheck_STATE_SAVED }
-func (f *plannedFile) isMissing() bool { return f.result.Err == nil && !f.result.Duplicate }
-func (f *plannedFile) isInline() bool  { return f.result.SizeBytes < api.SideloadThresholdBytes }
-func (f *plannedFile) hasSHA256() bool { return len(f.SHA256) > 0 }
-
-func (f *plannedFile) lacksIdentity() bool { return f.lacksID || f.lacksLocation }
-
-// buildSettings includes the key, unless digest is nil. A node derives the same key from importFile.
-func (f *plannedFile) buildSettings(digest []byte) appendSettings {
+func (f *plannedFile) buildSettings() appendSettings {
 	settings := applyOptions(append([]AppendOption{WithMetadata(f.identity.Name)}, f.Options...))
-	settings.jobID, settings.importFile, settings.digest, settings.key = f.plan.options.JobID, f.identity, digest, ""
-	settings.refuseIfRestored = f.plan.hasCheckBeforeRestore
-	if digest != nil {
-		settings.key = api.FormatImportKey(settings.jobID, f.identity.Name, digest, f.identity.Copy)
-	}
+	settings.jobID, settings.importFile, settings.digest, settings.key = f.plan.options.JobID, f.identity, f.result.Digest, ""
+	settings.checkedOffset, settings.hasUncheckedDigest = f.checkedOffset, !f.checkedState.isDigestChecked
 	return settings
 }
 
@@ -250,16 +230,14 @@ func (f *plannedFile) reportDone() {
 	case f.isUnknown || hasUnknownOutcome(err):
 		f.result.Err = withOutcome(err, f.isUnknown)
 	}
-	if f.result.Err != nil && f.lacksIdentity() && (f.result.IsBlocked || api.GetCode(f.result.Err) != api.Code_CODE_KEY_CONFLICT) {
-		f.result.HasRecord = true
-	}
-	// Copy would hide a conflict that only the full list shows.
-	if f.result.Err != nil && f.dependsOnList && (f.plan.hasSavedFiles || f.Copy != nil) && (f.result.IsBlocked || api.GetCode(f.result.Err) != api.Code_CODE_KEY_CONFLICT) {
-		f.result.Copy = new(f.identity.Copy)
-	}
 	if onDone := f.plan.options.OnDone; onDone != nil {
 		defer f.plan.progress.suspend()()
 		defer f.plan.activity.suspend()()
 		onDone(f.index, f.result)
+	}
+	for _, later := range f.laterListings {
+		later.result = f.result
+		later.result.Duplicate = f.result.Err == nil
+		later.reportDone()
 	}
 }

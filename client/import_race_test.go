@@ -28,16 +28,16 @@ func TestImportBesideOtherRun(t *testing.T) {
 	f.run("AfterUnknownOutcome", testDuplicateAfterUnknownOutcome)
 }
 
-// Of the files of one name, only the small local one is hashed, and so looked up twice.
+// The files have one name, and only the small one is hashed in the check.
 func testOtherRunAdvancesBetweenChecks(t *testing.T, f *fixture) {
-	group, options := f.createGroup(), client.ImportOptions{JobID: "job"}
-	files := []client.ImportFile{
-		makeImportFile(group, "part", string(generateData(1, api.SideloadThresholdBytes))), makeImportFile(group, "part", "small"),
-	}
-	require.NoError(t, f.importBesideOtherRun(files, options))
+	d := f.newImportTree("job")
+	d.writeFiles(generateLargeText(1), "0/part")
+	d.writeFiles("small", "1/part")
+	files := []client.ImportFile{{Group: d.group, Path: d.getPath("0/part")}, {Group: d.group, Path: d.getPath("1/part")}}
+	require.NoError(t, f.importBesideOtherRun(files, d.options))
 }
 
-// The second check of the new file has copy index 1, because the saved file has its name and bytes.
+// The ID of the new file is the name under which the other one was saved, with equal bytes.
 func testOtherRunSavesIDThatEqualsName(t *testing.T, f *fixture) {
 	group, options := f.createGroup(), client.ImportOptions{JobID: "job"}
 	files := make([]client.ImportFile, 2)

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"io/fs"
 
 	"github.com/zeebo/xxh3"
 
@@ -107,7 +106,7 @@ func (r *fileReader) finishDigests() error {
 		return &localError{mismatch, mismatch}
 	}
 	if r.hasher != nil {
-		r.file.result.Digest, r.file.isHashed = api.SumDigest(r.hasher), true
+		r.file.result.Digest = api.SumDigest(r.hasher)
 	}
 	return nil
 }
@@ -130,26 +129,24 @@ func (f *plannedFile) computeDigest(ctx context.Context) error {
 	if f.result.Digest != nil {
 		return nil
 	}
+	// A Source has neither a path nor a version to be cached by.
+	isCached, key := f.plan.isStatus() && f.info.Version != "", digestKey{f.Path, string(f.SHA256), *f.info}
+	if isCached {
+		if digest, isFound := f.plan.statusDigests.Load(key); isFound {
+			f.result.Digest = digest.([]byte)
+			return nil
+		}
+	}
 	chunk := codec.Pool{}.Get(int(min(f.result.SizeBytes+1, uploadChunkBytes)))
 	defer codec.Pool{}.Put(chunk)
 	err := f.readAll(ctx, false, *chunk)
 	if err != nil && f.Store == nil {
 		return cmp.Or(f.checkUnchanged(ctx), err)
 	}
-	return err
-}
-
-// verifyCorrection reads a correction whose SHA-256 matched a record, unless it was deleted or is
-// the saved version. Otherwise an outdated SHA-256 would make the corrected bytes a duplicate.
-func (f *plannedFile) verifyCorrection(ctx context.Context) error {
-	switch err := f.inspect(ctx); {
-	case errors.Is(err, fs.ErrNotExist) && f.isSaved():
-		return nil
-	case err != nil, f.isSaved() && f.identity.SourceVersion != 0 && f.identity.SourceVersion == f.check.SavedAs.GetSourceVersion():
-		return err
+	if err == nil && isCached {
+		f.plan.statusDigests.Store(key, f.result.Digest)
 	}
-	f.result.Digest = nil
-	return f.computeDigest(ctx)
+	return err
 }
 
 // checkUnchanged fails if the source is no longer the inspected version.

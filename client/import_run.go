@@ -74,9 +74,10 @@ func (g *groupRun) listPending() {
 	}
 	for _, file := range g.distinct {
 		switch {
+		case file.isDone:
 		case file.result.Err != nil:
 			return
-		case file.result.Duplicate && !file.lacksIdentity():
+		case file.result.Duplicate && !file.lacksID:
 			file.reportDone()
 		default:
 			g.pending = append(g.pending, file)
@@ -128,6 +129,18 @@ func (g *groupRun) recordTurn(file *plannedFile, err error) error {
 	return err
 }
 
+// prepareRecheck reports whether the group must be checked again, because the leader has refused its first pending file for a record that
+// the check may not have seen. The refusal is final if the check before it saw no more than the one before the file's previous refusal.
+func (g *groupRun) prepareRecheck(failure error) bool {
+	file := g.pending[0]
+	if api.GetCode(failure) != api.Code_CODE_KEY_CONFLICT || file.refusedState != nil && *file.refusedState == file.checkedState {
+		return false
+	}
+	file.refusedState = new(file.checkedState)
+	g.pending, g.isChecked, g.hasRefusedAppend, g.hasFailed = nil, false, true, false
+	return true
+}
+
 // isRetryDue leaves it to the pings to notice that a majority is back. A rare probe still finds a changed route.
 func (g *groupRun) isRetryDue(now time.Time) bool {
 	overdue := now.Sub(g.outage.retryTime)
@@ -148,25 +161,15 @@ func (g *groupRun) shouldWait(failure error) bool {
 
 // finishFiles completes the result of every file. groupError, if set, is that of the missing files. In
 // a dry run they otherwise stay missing, and OnDone is not called.
-func (g *groupRun) finishFiles(groupError error, isDryRun bool) {
-	blockError := newBlockError(g.findBlocker())
-	g.hasSavedFiles = slices.ContainsFunc(g.distinct, func(f *plannedFile) bool { return f.result.Err == nil && (f.isDone || f.result.Duplicate) })
-	if !isDryRun {
-		assignUnreadCopies(g.distinct)
-		for _, file := range g.distinct {
-			if file.lacksIdentity() && !file.isDone {
-				file.result.AppendResult, file.result.MovedFrom = AppendResult{}, ""
-				file.dependsOnList = file.dependsOnList && !file.lacksID // ImportResult.Copy would remove the aliases by which a rerun finds the record.
-			}
-		}
-	}
+func (g *groupRun) finishFiles(groupError error) {
+	blockError, isDryRun := newBlockError(g.findBlocker()), g.isDryRun
 	for _, file := range g.listed {
+		if file.lacksID && !file.isDone && !isDryRun {
+			file.result.AppendResult = AppendResult{}
+		}
 		switch result := &file.result; {
-		case file.isDone:
+		case file.isDone, file.isRepeated:
 			continue
-		case file.firstListing != nil:
-			*result, file.isUnknown = file.firstListing.result, file.firstListing.isUnknown
-			result.Duplicate = result.Duplicate || result.Err == nil && !isDryRun
 		case result.Err != nil && blockError == nil:
 			blockError = newSkippedError(file.GetName(), result.Err)
 		case !file.isMissing():
@@ -177,6 +180,10 @@ func (g *groupRun) finishFiles(groupError error, isDryRun bool) {
 		}
 		if !isDryRun {
 			file.reportDone()
+			continue
+		}
+		for _, later := range file.laterListings {
+			later.result = file.result
 		}
 	}
 	g.pending, g.queue = nil, nil

@@ -37,7 +37,6 @@ type importScheduler struct {
 	// ctx ends with callerContext, after ImportOptions.Timeout without progress, and when the client is closed.
 	ctx, callerContext context.Context
 	cancel             context.CancelCauseFunc
-	isDryRun           bool
 	events             chan func()
 
 	runs []*groupRun
@@ -56,8 +55,9 @@ type importScheduler struct {
 
 // runImport checks the groups that are not checked yet and, unless isDryRun, sends the missing files.
 func runImport(ctx context.Context, plan *ImportPlan, isDryRun bool) {
+	plan.isDryRun = isDryRun
 	s := &importScheduler{
-		ImportPlan: plan, callerContext: ctx, isDryRun: isDryRun, events: make(chan func(), maxGroupChecks), unfinishedCount: len(plan.groups),
+		ImportPlan: plan, callerContext: ctx, events: make(chan func(), maxGroupChecks), unfinishedCount: len(plan.groups),
 		isHeld: plan.options.FailedCheckScope == BlockImport && !isDryRun,
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
@@ -137,7 +137,7 @@ func (s *importScheduler) startChecks() {
 		go func() {
 			var err error
 			if g.checkCount > 0 {
-				err = g.queryChunk(s.ctx, nil)
+				_, err = g.query(s.ctx, &api.CheckImportRequest{})
 			}
 			if err == nil && !g.isChecked {
 				err = g.check(s.ctx)
@@ -156,7 +156,9 @@ func (s *importScheduler) finishCheck(g *groupRun, err error) {
 	s.checkingCount--
 	switch g.isChecking = false; {
 	case err != nil && g.shouldWait(err):
-		s.delayGroup(g, err)
+		if s.delayGroup(g, err); s.isStatus() && !g.isFinished && !g.outage.mayBeElection(g.group) {
+			s.finishGroup(g, s.newStopError(g))
+		}
 	case err != nil:
 		s.finishGroup(g, err)
 	case !g.isChecked:
@@ -242,6 +244,8 @@ func (s *importScheduler) startFile(g *groupRun, unitCount int) {
 				s.advanceGroup(g)
 			case g.shouldWait(err):
 				s.delayGroup(g, err)
+			case s.ctx.Err() == nil && g.prepareRecheck(err):
+				s.toCheck = append(s.toCheck, g)
 			default:
 				g.pending[0].result.Err = err
 				s.finishGroup(g, nil)
@@ -280,7 +284,7 @@ func (s *importScheduler) finishGroup(g *groupRun, groupError error) {
 	if !g.isFinished {
 		g.isFinished = true
 		s.unfinishedCount--
-		g.finishFiles(groupError, s.isDryRun)
+		g.finishFiles(groupError)
 	}
 }
 

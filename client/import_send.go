@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -17,7 +18,7 @@ func (f *plannedFile) runTurn(ctx context.Context, turn *importTurn) error {
 	if err := cmp.Or(f.plan.client.checkContext(ctx, nil), turn.checkEarlierFiles()); err != nil {
 		return err
 	}
-	if f.lacksIdentity() {
+	if f.lacksID {
 		turn.setAdmitted(true)
 		return f.addID(ctx)
 	}
@@ -34,42 +35,40 @@ func (f *plannedFile) runTurn(ctx context.Context, turn *importTurn) error {
 		return err
 	}
 	// Each turn has another producer, so the leader takes the record of an earlier one for another run's.
-	result.Duplicate = result.Duplicate && (!f.isUnknown || f.isSavedByOtherRun(ctx))
+	result.Duplicate = result.Duplicate && (!f.isUnknown || f.isSavedByOtherRun(ctx, result.Offset))
 	f.result.AppendResult = result
 	f.plan.progress.record()
 	f.plan.activity.record()
 	return nil
 }
 
-// addID stores the file's ID and location for the record that the check has found.
+// addID stores the file's ID for the record that the check has found.
 func (f *plannedFile) addID(ctx context.Context) error {
-	group, request := f.plan.group, f.plan.buildCheckRequest([]*plannedFile{f})
-	request.Files[0].AddIdAtOffset = new(f.result.Offset)
-	response, err := group.checkImport(ctx, group.newFailFastRouter(), request)
+	query := f.buildQuery()
+	query.AddIdAtOffset = new(f.result.Offset)
+	records, err := f.queryRecords(ctx, f.plan.group.newFailFastRouter(), query, f.result.Offset)
 	if err != nil {
 		return err
 	}
-	if check := response.Files[0]; f.lacksID && (check.State != api.ImportCheck_STATE_SAVED || check.LacksId) {
-		return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "cannot add the ID %.140q to the record at offset %d: %s",
-			f.ID, f.result.Offset, cmp.Or(check.Reason, "another import has changed its identity since the check"))
+	if !slices.ContainsFunc(records, func(record *api.ImportRecord) bool {
+		return record.File.GetNameIsId() && string(record.File.Name) == f.ID
+	}) {
+		return api.Refusedf(api.Code_CODE_KEY_CONFLICT, "cannot add the ID %.140q to the record at offset %d: another import has changed its identity since the check", f.ID, f.result.Offset)
 	}
 	f.plan.progress.record()
 	f.plan.activity.record()
 	return nil
 }
 
-// isSavedByOtherRun reports whether the record of a saved file has another run ID. The file was
+// isSavedByOtherRun reports whether the file's record at offset has another run ID. The file was
 // missing at the check, so it counts as this run's if the group has stored none or does not answer.
-func (f *plannedFile) isSavedByOtherRun(ctx context.Context) bool {
-	group := f.plan.group
+func (f *plannedFile) isSavedByOtherRun(ctx context.Context, offset uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, importStallTime)
 	defer cancel()
-	response, err := group.checkImport(ctx, group.newLeaderRouter(), f.plan.buildCheckRequest([]*plannedFile{f}))
-	if err != nil {
-		return false
-	}
-	runID := response.Files[0].SavedAs.GetRunId()
-	return runID != 0 && runID != f.plan.runID
+	records, _ := f.queryRecords(ctx, f.plan.group.newLeaderRouter(), f.buildQuery(), offset)
+	return len(records) > 0 && !slices.ContainsFunc(records, func(record *api.ImportRecord) bool {
+		return record.File.GetRunId() == 0 || record.File.GetRunId() == f.plan.runID
+	})
 }
 
 func (f *plannedFile) reportSentBytes(sentBytes int64) {
@@ -85,7 +84,7 @@ func (f *plannedFile) sendInline(ctx context.Context, turn *importTurn) (AppendR
 		return AppendResult{}, err
 	}
 	f.reportSentBytes(f.result.SizeBytes)
-	settings := f.buildSettings(f.result.Digest)
+	settings := f.buildSettings()
 	return turn.appendInline(ctx, data[:f.result.SizeBytes], &settings)
 }
 
@@ -104,7 +103,7 @@ func (f *plannedFile) sendUpload(ctx context.Context, turn *importTurn) (AppendR
 		}
 	}
 	defer closeReader()
-	u := f.plan.group.newUpload(f.buildSettings(f.result.Digest))
+	u := f.plan.group.newUpload(f.buildSettings())
 	if f.uploadID == nil {
 		f.uploadID = u.header.UploadId
 	}

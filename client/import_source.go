@@ -8,8 +8,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/internal/localpath"
 )
@@ -19,7 +22,8 @@ var ErrStoreUnavailable = errors.New("the object store is unavailable")
 
 // ObjectStore holds the sources of an import, such as S3 objects. It is called concurrently.
 type ObjectStore interface {
-	// Stat describes the object's current version.
+	// Stat describes the object's current version. An ImportMonitor does not compare an
+	// object whose error is fs.ErrNotExist or fs.ErrPermission.
 	Stat(ctx context.Context, url string) (ObjectInfo, error)
 	// Open streams the object until ctx ends, and describes the version that it streams.
 	Open(ctx context.Context, url string) (io.ReadCloser, ObjectInfo, error)
@@ -30,6 +34,15 @@ type ObjectInfo struct {
 	SizeBytes int64
 	// Version changes whenever the bytes do, as an ETag does.
 	Version string
+}
+
+// hashETag returns api.ImportFile.SourceVersion, which is 0 for an empty etag. Some stores quote an ETag only
+// in headers. Groups store the result, so the formula must never change.
+func hashETag(etag string) uint64 {
+	if etag == "" {
+		return 0
+	}
+	return xxh3.HashString(strings.Trim(etag, `"`)) | 1
 }
 
 // readerAtStore holds ImportFile.Source as its only object.

@@ -88,7 +88,7 @@ func testStalePlanSavesNothingTwice(t *testing.T, f *fixture) {
 func testImportConflictStopsItsGroup(t *testing.T, f *fixture) {
 	groups, options := f.createGroups(2), client.ImportOptions{JobID: "job"}
 	for range 2 {
-		_, err := f.client.Import(f.ctx, []client.ImportFile{makeImportFile(groups[0], "p", "A"), makeImportFile(groups[0], "p", "A")}, options)
+		_, err := f.client.Import(f.ctx, []client.ImportFile{makeImportFile(groups[0], "p", "A"), makeImportFile(groups[0], "q", "A")}, options)
 		require.NoError(t, err)
 	}
 	results, err := f.client.Import(f.ctx, []client.ImportFile{

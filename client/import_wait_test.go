@@ -121,10 +121,10 @@ func testRetryOfUncheckedGroupFindsConflict(t *testing.T, f *fixture) {
 	for index := range files {
 		files[index].Path, files[index].SHA256 = fmt.Sprintf("test://moved/%d/part", index), nil
 	}
-	results, err := f.client.Import(f.ctx, files, client.ImportOptions{JobID: "job", Timeout: 300 * time.Millisecond})
+	_, err = f.client.Import(f.ctx, files, client.ImportOptions{JobID: "job", Timeout: 300 * time.Millisecond})
 	require.Error(t, err)
-	for index, result := range results {
-		files[index].Copy, files[index].Store = result.Copy, &countingStore{data: fmt.Append(nil, "changed ", index)}
+	for index := range files {
+		files[index].Store = &countingStore{data: fmt.Append(nil, "changed ", index)}
 	}
 	_, err = f.client.Import(f.ctx, files, client.ImportOptions{JobID: "job"})
 	requireRefused(t, err, api.Code_CODE_KEY_CONFLICT)

@@ -293,7 +293,7 @@ func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, du
 		p.isRecovering, p.needsRewind = true, true // b is resent or skipped, as after CODE_OUT_OF_ORDER.
 	} else if response.Error == nil {
 		b.isUnknown = false
-		b.complete(p.group.newAppendResult(response, b.settings.key != ""), nil, due)
+		b.complete(p.group.newAppendResult(response, b.settings.isKeyed()), nil, due)
 		if p.isRecovering && !p.needsRewind {
 			// After a split the next batch is probably too large as well, and whatever follows it would be sent in vain.
 			p.isRecovering, p.retrier = b.isSplit, retrier{}

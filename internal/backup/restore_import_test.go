@@ -36,9 +36,10 @@ func checkRenamedFileIsSavedOnce(f fixture, sizeBytes int) {
 	f.restoreGroups(RestoreOptions{NewName: targetName})
 	results, err := plan.Run(f.Context())
 	require.EqualValues(f, 2, f.getStatus(target).NextOffset)
-	require.ErrorContains(f, err, "has been restored since the import checked its files")
+	require.ErrorContains(f, err, `file "renamed" is ambiguous: equal bytes were saved at offset 1`)
 	require.True(f, results[0].Duplicate)
 
+	files[1].Assumption = client.AssumeSaved
 	results, err = f.client.Import(f.Context(), files, options)
 	require.NoError(f, err)
 	require.Equal(f, []bool{true, true, false}, []bool{results[0].Duplicate, results[1].Duplicate, results[2].Duplicate})

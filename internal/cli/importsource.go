@@ -144,7 +144,7 @@ func (c *importStatusCommand) inspectObjects(ctx context.Context, g *jobGroup, r
 				case err == nil, errors.Is(err, fs.ErrNotExist):
 					info = current
 					g.objectInfos.Store(file.path, info)
-				case !s3source.IsInaccessible(err), ctx.Err() != nil:
+				case !errors.Is(err, fs.ErrPermission), ctx.Err() != nil:
 					g.objectInfos.Store(file.path, err)
 					g.results[index].Duplicate, g.results[index].Err = false, api.Refusedf(api.Code_CODE_UNAVAILABLE, "compare the saved record with its source: %v", err)
 				case !isKnown:

@@ -32,10 +32,12 @@ const (
 	maxIdleConnections = 512
 )
 
-var (
-	errIdle          = errors.New("no answer within the idle timeout")
-	errConfiguration = errors.New("load the S3 configuration and credentials")
-)
+var errIdle = errors.New("no answer within the idle timeout")
+
+// inaccessibleError matches fs.ErrPermission: this machine has no credentials, or the store has answered with a permanent error such as 403.
+type inaccessibleError struct{ error }
+
+func (e inaccessibleError) Unwrap() []error { return []error{e.error, fs.ErrPermission} }
 
 // Store implements client.ObjectStore for URLs of the form s3://BUCKET/KEY. KEY is not percent-encoded.
 type Store struct {
@@ -70,7 +72,7 @@ func New(ctx context.Context) (*Store, error) {
 		_, err = settings.Credentials.Retrieve(ctx)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errConfiguration, err)
+		return nil, inaccessibleError{fmt.Errorf("load the S3 configuration and credentials: %w", err)}
 	}
 	return &Store{idleTimeout: defaultIdleTimeout, client: s3.NewFromConfig(settings, func(options *s3.Options) {
 		options.Region, options.UsePathStyle = cmp.Or(options.Region, defaultRegion), options.BaseEndpoint != nil
@@ -208,12 +210,6 @@ func (r *request) Close() (err error) {
 	return err
 }
 
-// IsInaccessible reports whether this machine has no credentials, or the store has answered with a permanent error such as 403.
-func IsInaccessible(err error) bool {
-	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
-	return errors.Is(err, errConfiguration) || hasResponse && response.HTTPStatusCode() != 0 && !errors.Is(err, client.ErrStoreUnavailable)
-}
-
 // convertError marks the errors that may pass.
 func (r *request) convertError(err error) error {
 	response, hasResponse := errors.AsType[*awshttp.ResponseError](err)
@@ -228,6 +224,8 @@ func (r *request) convertError(err error) error {
 		err = fmt.Errorf("%w: %w", client.ErrStoreUnavailable, err)
 	case hasResponse && response.HTTPStatusCode() == http.StatusNotFound:
 		err = fs.ErrNotExist
+	case hasResponse && response.HTTPStatusCode() != 0:
+		err = inaccessibleError{err}
 	}
 	return fmt.Errorf("%s: %w", r.url, err)
 }

@@ -61,6 +61,8 @@ func TestOnlyErrorsThatMayPassAreUnavailable(t *testing.T) {
 		require.Equal(t, isUnavailable, errors.Is(readObject(key), client.ErrStoreUnavailable), key)
 	}
 	require.ErrorIs(t, readObject("404"), fs.ErrNotExist)
+	require.ErrorIs(t, readObject("403"), fs.ErrPermission)
+	require.NotErrorIs(t, readObject("503"), fs.ErrPermission)
 	store.idleTimeout = 100 * time.Millisecond
 	for _, key := range []string{"silent", "stalled"} {
 		require.ErrorIs(t, readObject(key), client.ErrStoreUnavailable)

@@ -1,0 +1,42 @@
+# The client plans an import with the shared rule
+
+## Problem
+
+The client had its own half of import identity: 17 passes in `findStates`, which repaired the leader's verdicts on single files with
+copy indexes, aliases, inodes and file system IDs. `import-status` had a third version. Each fix added a pass, and the list of known
+losses did not shrink. `internal/importer` now decides from a list and records. What remains for the client is to fetch
+enough records, to read as few bytes as possible, and to handle a verdict that has become stale.
+
+## Design
+
+`groupCheck.decideFiles` is a fixed point: apply the rule; inspect or hash what it asks for; fetch the candidates of the files that
+are no duplicates; stop when nothing is new. `Import`, `PlanImport` and `ImportMonitor.GetStatus` all run it.
+
+Responses from different moments need no snapshot. All records go into one set, so a record that another run saves during the check is
+seen by every row, including the row that it belongs to. Anything later is at or after the first response's next offset, where the leader looks.
+The former check had to query the files in reverse order for that.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| Which records | All of the job's, by a scan | The simplest, but a one-file import without a job ID would read 30 days of records. Not built. |
+| | Candidates with each query | Quadratic for `mapperN/part-0`, the usual shape of a job. Not built. |
+| | One lookup for each distinct name, source and digest | Chosen. Lookups share the request with the queries while the previous request had a new file, so a first import and a rerun each take one request for 64 files. |
+| A large file that is not hashed yet | `checked_offset` 0, as first specified | The leader would refuse every such file of a resumed job by its *name*, and an object only after its whole upload. |
+| | A lookup in the file's turn | One more round trip for each large file, and impossible for an object, whose digest is known only after the header was sent. |
+| | `has_unchecked_digest` | Chosen: names count from the checked offset, bytes from 0. |
+| After a refused append | Check that file alone | The verdict depends on the whole list, and a renamed directory would be reported one file for each run. |
+| | Check the group, and hash all its missing files | Chosen. One refusal, and all ambiguous files at once. In that case an object is downloaded twice. |
+| When a refusal is final | After N tries | Two runs with `--assume-new` on one name can refuse each other any number of times, and both are right to continue. |
+| | When two checks in a row saw the same last record of other runs | Chosen. |
+| Names without a job ID | Look them up, to hash early | A daily import of the same names would fetch 30 times its list, and download each object twice. The bytes are checked at the commit instead. |
+| Renewal | Every record of a response | A lookup of an empty marker's digest would keep the group's whole history for ever. Only matches are renewed, and an assumed duplicate queries its record by offset. |
+| A leader of a8ff57eb | Scan its keys, and apply the rule to them | The verdict would be right, but the commit would not: that leader ignores `checked_offset`, and takes an ID that equals another file's name for a duplicate. |
+| | Wait for cluster version 5 | Chosen. The earlier importer works throughout the upgrade. |
+
+A restore installs keys after their data, so the next offset of an unfinished restore does not bound the records. The checked offset is 0 then.
+
+A listed file that cannot be read explains no record. With `--skip-ambiguous`, an equal new file would take that record and be reported as
+saved, so a verdict that rests on a failed file's match is blocked.
+
