@@ -2,6 +2,7 @@ package placement_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
@@ -25,6 +27,13 @@ func (p unreportedPeer) Probe(context.Context, *metapb.ProbeRequest) (*metapb.Id
 }
 
 func TestForcedDeletionNeedsASealWhileALostVoterAnswers(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint32{pb.MinClusterVersion - 1, pb.MaxClusterVersion} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { testForcedDeletionBesideLostVoters(t, version) })
+	}
+}
+
+func testForcedDeletionBesideLostVoters(t *testing.T, clusterVersion uint32) {
 	h := startHarness(t, devcluster.Config{NodeCount: 5})
 	route := h.createGroups(h.connect(h.Nodes[0]), 3, "g")[0]
 	via := h.connect(h.FindNode(route.Replicas[2]))
@@ -49,7 +58,7 @@ func TestForcedDeletionNeedsASealWhileALostVoterAnswers(t *testing.T) {
 		require.NoError(t, err)
 		peer := grpc.NewServer()
 		defer peer.Stop()
-		identity := &metapb.Identity{ClusterId: status.ClusterId, StoreId: findNodeStatus(t, status, h.FindNode(address)).StoreId, Address: address}
+		identity := &metapb.Identity{ClusterId: status.ClusterId, StoreId: findNodeStatus(t, status, h.FindNode(address)).StoreId, Address: address, ClusterVersion: clusterVersion}
 		metapb.RegisterPeerServer(peer, unreportedPeer{identity: identity})
 		go func() { _ = peer.Serve(listener) }()
 		peers = append(peers, peer)
