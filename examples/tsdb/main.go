@@ -123,25 +123,23 @@ func runImport(ctx context.Context, root *keyRange, args []string) error {
 	if *jobID == "" || flags.NArg() == 0 {
 		return errors.New("import needs --job-id and at least one FILE")
 	}
-	pathsByName := make(map[string]string)
-	for _, path := range flags.Args() {
-		if flags.NArg() > 1 && isUnnamedPipe(path) && filepath.Base(path) != "stdin" {
-			return fmt.Errorf("%q has no stable name: import it alone, with a --job-id of its own", path)
-		}
-		name := filepath.Base(path)
-		if other, ok := pathsByName[name]; ok {
-			return fmt.Errorf("%q and %q have the same name %q: import them with different --job-id values", other, path, name)
-		}
-		pathsByName[name] = path
+	inputs, err := identifyInputs(flags.Args())
+	if err != nil {
+		return err
 	}
-	directory, err := os.MkdirTemp("", "tsdb-input-")
+	directory, err := makeTempDirectory("tsdb-input-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	inputs, err := copyInputs(flags.Args(), directory)
-	if err != nil {
-		return err
+	for i := range inputs {
+		err := inputs[i].copyTo(filepath.Join(directory, fmt.Sprintf("%d.csv", i)))
+		if err == nil && inputs[i].id == pipeID {
+			err = root.checkNoEarlierPipe(ctx, *jobID, inputs[i])
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return root.importFiles(ctx, *jobID, inputs, func(path string, r *keyRange, result client.ImportResult) {
 		fmt.Printf("%q range=%s offset=%d duplicate=%t\n", path, r.group.Name(), result.Offset, result.Duplicate)

@@ -28,6 +28,13 @@ type store struct {
 }
 
 func openStore(directory string) (*store, error) {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return nil, err
+	}
+	directory, err := resolvePath(directory)
+	if err != nil {
+		return nil, err
+	}
 	db, err := pebble.Open(filepath.Join(directory, "db"), &pebble.Options{
 		Merger: &pebble.Merger{Name: mergerName, Merge: func(_, value []byte) (pebble.ValueMerger, error) {
 			return new(sum(decodeValue(value))), nil

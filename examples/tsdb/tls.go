@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"os"
-	"path/filepath"
 )
 
 // loadTLSConfig reads the files that `sidelog cert create-client` writes. It returns nil if directory is empty.
@@ -13,7 +12,7 @@ func loadTLSConfig(directory, clientName string) (*tls.Config, error) {
 	if directory == "" {
 		return nil, nil //nolint:nilnil // A nil configuration means plain TCP.
 	}
-	authorityPath, keyPairPath := filepath.Join(directory, "ca.crt"), filepath.Join(directory, "client."+clientName)
+	authorityPath, keyPairPath := directory+"/ca.crt", directory+"/client."+clientName // filepath.Join would remove LINK/..
 	authorities, err := os.ReadFile(authorityPath)
 	if err != nil {
 		return nil, err

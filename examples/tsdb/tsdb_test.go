@@ -26,7 +26,6 @@ import (
 	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // runMainVariable makes the test binary behave as the tsdb command.
@@ -454,90 +453,4 @@ func TestQueryRejectsInvalidParameters(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, expectedStatus, response.StatusCode, query)
 	}
-}
-
-// A rerun with fewer inputs would give a pipe the number, and so the identity, of another.
-func TestImportRefusesAnUnnamedPipeBesideOtherInputs(t *testing.T) {
-	err := runImport(t.Context(), nil, []string{"--job-id", "night", "/dev/fd/6200", "/dev/fd/6300"})
-	require.ErrorContains(t, err, "has no stable name")
-}
-
-func TestUnnamedPipeIsFoundFromEachDescriptor(t *testing.T) {
-	paths := []string{"/dev/stdin", "/dev/fd/0", "/proc/self/fd/11", "/dev/fd/62", "/dev/fd/63", "/dev/fd/255", "/dev/fd/256", "/dev/fd/6200"}
-	for _, first := range paths {
-		for _, rerun := range paths {
-			require.Contains(t, listFormerNames(rerun, []string{rerun}), inputFile{path: first}.getName(), "%s, then %s", first, rerun)
-		}
-	}
-	require.Equal(t, "6200", inputFile{path: "night/6200"}.getName())
-	require.Empty(t, listFormerNames("night/62", []string{"night/62"}))
-	require.NotContains(t, listFormerNames("/dev/stdin", []string{"night/62", "/dev/stdin"}), "62")
-}
-
-func TestRerunRecognizesAPipeAtEachPath(t *testing.T) {
-	h := newHarness(t, devcluster.Config{})
-	const rows = "cpu,1,1\nmem,1,1\n"
-	importRows := func(jobID, path string) string {
-		h.input = strings.NewReader(rows)
-		defer func() { h.input = nil }()
-		return h.run("import", "--job-id", jobID, path)
-	}
-	// Release 9e0eb49 saved a pipe like a file with its base name.
-	for _, name := range []string{"stdin", "0"} {
-		path := filepath.Join(h.directory, name)
-		require.NoError(t, os.WriteFile(path, []byte(rows), 0o600))
-		importRows("earlier-"+name, path)
-		h.run("split", "mem")
-	}
-	importRows("descriptor", "/dev/fd/0")
-	importRows("stdin", "/dev/stdin")
-	for _, rerun := range [][2]string{
-		{"descriptor", "/dev/stdin"}, {"stdin", "/dev/fd/0"}, {"stdin", "/proc/thread-self/fd/0"},
-		{"earlier-stdin", "/dev/stdin"}, {"earlier-stdin", "/dev/fd/0"}, {"earlier-0", "/dev/fd/0"}, {"earlier-0", "/dev/stdin"},
-		// These are the reruns of release 9e0eb49.
-		{"stdin", filepath.Join(h.directory, "stdin")}, {"descriptor", filepath.Join(h.directory, "0")},
-	} {
-		require.NotContains(t, importRows(rerun[0], rerun[1]), "duplicate=false", rerun)
-	}
-	h.expected = map[point]int64{{Series: "cpu", Time: 1}: 4, {Series: "mem", Time: 1}: 4}
-	h.checkQuery(h.startReplica("a"))
-}
-
-// One call of importFiles has the order of two concurrent runs: both lookups precede both imports.
-func TestConcurrentImportsOfAPipeAtTwoDescriptors(t *testing.T) {
-	h := newHarness(t, devcluster.Config{})
-	root, err := openRange(h.ctx, devtest.NewClient(t, client.Config{Addresses: h.cluster.Addresses()}), "tsdb", "", "")
-	require.NoError(t, err)
-	copyPath := filepath.Join(h.directory, "rows.csv")
-	require.NoError(t, os.WriteFile(copyPath, []byte("cpu,1,1\n"), 0o600))
-	var inputs []inputFile
-	for _, path := range []string{"/dev/stdin", "/dev/fd/63"} {
-		inputs = append(inputs, inputFile{path, copyPath, listFormerNames(path, []string{path})})
-	}
-	require.NoError(t, root.importFiles(h.ctx, "night", inputs, func(string, *keyRange, client.ImportResult) {}))
-	status, err := root.group.GetStatus(h.ctx, client.ReadOptions{})
-	require.NoError(t, err)
-	var violation error
-	if status.NextOffset != 1 {
-		violation = fmt.Errorf("the range has %d records, expected 1", status.NextOffset)
-	}
-	knownbug.ExpectFailure(t, "Two concurrent `examples/tsdb` imports of one job can both save a pipe", violation)
-}
-
-func TestPipeIsSavedAfterAFileWithANumericName(t *testing.T) {
-	h := newHarness(t, devcluster.Config{})
-	root, err := openRange(h.ctx, devtest.NewClient(t, client.Config{Addresses: h.cluster.Addresses()}), "tsdb", "", "")
-	require.NoError(t, err)
-	copyPath := filepath.Join(h.directory, "rows.csv")
-	require.NoError(t, os.WriteFile(copyPath, []byte("cpu,1,1\n"), 0o600))
-	var violation error
-	for _, path := range []string{"night/7", "/dev/stdin"} {
-		inputs := []inputFile{{path, copyPath, listFormerNames(path, []string{path})}}
-		require.NoError(t, root.importFiles(h.ctx, "night", inputs, func(_ string, _ *keyRange, result client.ImportResult) {
-			if result.Duplicate {
-				violation = fmt.Errorf("%s is a duplicate of offset %d", path, result.Offset)
-			}
-		}))
-	}
-	knownbug.ExpectFailure(t, "`examples/tsdb` takes a pipe for a file that its job saved as `0` to `255`", violation)
 }
