@@ -23,12 +23,18 @@ func formatNumbers(start, end int) string {
 	return lines.String()
 }
 
-func (f importFixture) appendLines(input string) string {
+// linesFixture is one group of a cluster.
+type linesFixture struct {
+	shell
+	group string
+}
+
+func (f linesFixture) appendLines(input string) string {
 	f.t.Helper()
 	return f.withInput(input).run("append", f.group, "--lines", "--key", "k")
 }
 
-func (f importFixture) requireLinesFailure(input, causePattern string, args ...string) {
+func (f linesFixture) requireLinesFailure(input, causePattern string, args ...string) {
 	f.t.Helper()
 	f.withInput(input).requireFailure(causePattern, append([]string{"append", f.group, "--lines"}, args...)...)
 }
@@ -36,7 +42,7 @@ func (f importFixture) requireLinesFailure(input, causePattern string, args ...s
 func TestAppendLinesResumes(t *testing.T) {
 	t.Parallel()
 	sh, _ := startCluster(t, devcluster.Config{})
-	for name, test := range map[string]func(importFixture){
+	for name, test := range map[string]func(linesFixture){
 		"LongInput":    testLinesLongInput,
 		"RefusedLine":  testLinesAfterRefusedLine,
 		"ChangedInput": testLinesChangedInput,
@@ -47,13 +53,15 @@ func TestAppendLinesResumes(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(newImportFixture(t, sh, 0))
+			f := linesFixture{shell{t: t, addresses: sh.addresses}, name}
+			f.run("group", "create", f.group)
+			test(f)
 		})
 	}
 }
 
 // The input has more lines than a group keeps keys, so a key for each would be evicted.
-func testLinesLongInput(f importFixture) {
+func testLinesLongInput(f linesFixture) {
 	lines := formatNumbers(0, 300_000)
 	f.appendLines(formatNumbers(0, 270_000))
 	for range 2 {
@@ -63,7 +71,7 @@ func testLinesLongInput(f importFixture) {
 	require.Equal(f.t, "300000\n", f.withInput("0").run("append", f.group, "--key", "k:1"), "a line must take no key")
 }
 
-func testLinesAfterRefusedLine(f importFixture) {
+func testLinesAfterRefusedLine(f linesFixture) {
 	const accepted = "1\n2\n3\n"
 	lines := accepted + strings.Repeat("4", 2000) + "\n" + formatNumbers(5, 200)
 	f.run("group", "set", f.group, "--max-bytes", "1000")
@@ -75,7 +83,7 @@ func testLinesAfterRefusedLine(f importFixture) {
 	require.Equal(f.t, accepted+lines, f.run("read", f.group))
 }
 
-func testLinesChangedInput(f importFixture) {
+func testLinesChangedInput(f linesFixture) {
 	f.appendLines("a\nb\nc\n")
 	for _, input := range []string{"a\nx\nc\nd\n", "a\nb\n", "", "ab\n\nc\nd\n"} {
 		f.requireLinesFailure(input, `input has changed`, "--key", "k")
@@ -84,7 +92,7 @@ func testLinesChangedInput(f importFixture) {
 	require.Equal(f.t, "a\nb\nc\n", f.run("read", f.group))
 }
 
-func testLinesBesideRecordKeys(f importFixture) {
+func testLinesBesideRecordKeys(f linesFixture) {
 	for _, key := range []string{"k:1", "other:1", "later:2"} {
 		f.withInput("a").run("append", f.group, "--key", key)
 	}
@@ -95,7 +103,7 @@ func testLinesBesideRecordKeys(f importFixture) {
 	}
 }
 
-func testLinesBesideOtherWriter(f importFixture) {
+func testLinesBesideOtherWriter(f linesFixture) {
 	lines := "a\n" + strings.Repeat("b", api.SideloadThresholdBytes) + "\nc\nd\n"
 	for _, end := range []int{2, len(lines) - 4, len(lines)} {
 		f.appendLines(lines[:end])
@@ -106,7 +114,7 @@ func testLinesBesideOtherWriter(f importFixture) {
 	require.EqualValues(f.t, 1, f.getGroupStatus(f.group).SideFileCount)
 }
 
-func testLinesConcurrentRuns(f importFixture) {
+func testLinesConcurrentRuns(f linesFixture) {
 	lines := formatNumbers(0, 100_000)
 	var runs errgroup.Group
 	for range 3 {
@@ -121,7 +129,7 @@ func testLinesConcurrentRuns(f importFixture) {
 	requireSameBytes(f.t, lines, f.run("read", f.group))
 }
 
-func testLinesAfterKill(f importFixture) {
+func testLinesAfterKill(f linesFixture) {
 	reader, writer, err := os.Pipe()
 	require.NoError(f.t, err)
 	defer reader.Close()

@@ -18,7 +18,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/s3source"
 )
 
 const (
@@ -34,11 +33,11 @@ type importCommand struct {
 	*globalOptions
 	importListFlags
 	fileLister
-	command *cobra.Command
+	command   *cobra.Command
+	remaining *remainingManifest
 
 	isDryRun, keepsGoing, createsGroups bool
 	remainingPath                       string
-	correctedPaths                      []string
 	settleTime                          time.Duration
 	epoch                               uint64
 	rateMiB                             rateValue
@@ -62,12 +61,10 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 	flags := c.command.Flags()
 	c.addFlags(flags)
 	flags.BoolVar(&c.keepsGoing, "keep-going", false, "despite a mistake in the input, import all files except the later ones of its group")
-	flags.StringVar(&c.remainingPath, "remaining", "", "write a manifest of the files that are not saved to `FILE`; until the import ends, it lists all")
+	flags.StringVar(&c.remainingPath, "remaining", "", "write a manifest of the files that are not saved to `FILE`, every 10 s and at the end")
 	flags.Var(&c.rateMiB, "rate", "limit on the bytes sent: MiB/s, or a size per second such as 500KiB (0: none)")
-	flags.StringArrayVar(&c.correctedPaths, "correct", nil, "save the listed file `PATH` as a new record if its job has saved other bytes for it; can be repeated")
 	flags.BoolVar(&c.options.AllowOpenFiles, "allow-open", false, "accept files that a process has open for writing")
 	flags.BoolVar(&c.isDryRun, "dry-run", false, "change nothing, and show which files are saved, missing or in conflict")
-	flags.BoolVar(&c.options.SkipAmbiguous, "skip-ambiguous", false, "treat a file as saved if its bytes are, but it may be another file or version")
 	flags.BoolVar(&c.includesHidden, "include-hidden", false, "also import the names below a directory that start with a dot, and markers such as _SUCCESS")
 	flags.DurationVar(&c.settleTime, "settle-time", defaultSettleTime, "how long a file must be unchanged to count as complete")
 	flags.IntVar(&c.options.MaxInFlight, "in-flight", 0, "limit on files sent at once (0: the client's default)")
@@ -94,14 +91,15 @@ func (c *importCommand) run(args []string) error {
 	if err := c.listFiles(args); err != nil {
 		return err
 	}
-	if err := c.writeRemaining(nil); err != nil {
+	c.remaining = newRemainingManifest(c.remainingPath, &c.importListFlags, c.files)
+	if err := c.remaining.write(); err != nil {
 		return err
 	}
 	if !c.isDryRun && !c.keepsGoing && slices.ContainsFunc(c.files, func(file importFile) bool { return file.err != nil }) {
 		return c.reportImport(c.refuseFiles)
 	}
 	c.options.JobID, c.options.Timeout, c.options.MaxBytesPerSecond = c.jobID, c.timeout, int64(math.Ceil(float64(c.rateMiB)*(1<<20)))
-	c.options.HashAll, c.options.CreateGroups = c.isDryRun, c.createsGroups && !c.isDryRun
+	c.options.HashAll, c.options.CreateGroups, c.options.SkipAmbiguous = c.isDryRun, c.createsGroups && !c.isDryRun, c.skipsAmbiguous
 	if c.options.FailedCheckScope = client.BlockImport; c.keepsGoing {
 		c.options.FailedCheckScope = client.BlockLaterFiles
 	}
@@ -110,7 +108,9 @@ func (c *importCommand) run(args []string) error {
 		if c.isDryRun {
 			return c.runDry(ctx, s.client)
 		}
-		return c.reportImport(func() ([]client.ImportResult, error) { return s.client.Import(ctx, c.buildRequests(), c.options) })
+		return c.reportImport(func() ([]client.ImportResult, error) {
+			return s.client.Import(ctx, c.buildRequestsWithEpochs(), c.options)
+		})
 	})
 }
 
@@ -172,17 +172,6 @@ func invalidateRemainingOfArgs(commandFlags *pflag.FlagSet, args []string) error
 	return errors.Join(errs...)
 }
 
-// writeRemaining lists every file if results is nil.
-func (c *importCommand) writeRemaining(results []client.ImportResult) error {
-	if c.remainingPath == "" {
-		return nil
-	}
-	if err := writeRemainingManifest(c.remainingPath, c.jobID, c.files, results); err != nil {
-		return fmt.Errorf("cannot write --remaining %s: %w", c.remainingPath, err)
-	}
-	return nil
-}
-
 // listFiles makes the checks that need no cluster.
 func (c *importCommand) listFiles(args []string) error {
 	c.report = c.command.ErrOrStderr()
@@ -199,11 +188,11 @@ func (c *importCommand) listFiles(args []string) error {
 	if err := c.expandEntries(entries); err != nil {
 		return err
 	}
-	for _, path := range c.correctedPaths {
-		// All shards of a job can have the same flags.
-		if !markCorrection(c.files, path) && c.shard.count == 0 {
-			return fmt.Errorf("--correct %s is not a file of this import", path)
-		}
+	// All shards of a job can have the same flags, as can all runs that replace their manifest by the remaining one.
+	if unusedFlag, err := c.applyOverrides(c.files); err != nil {
+		return err
+	} else if unusedFlag != "" && c.shard.count == 0 && !c.readsRemaining() {
+		return fmt.Errorf("%s names no file of this import", unusedFlag)
 	}
 	return checkFilesSettled(c.command.Context(), c.files, c.settleTime)
 }
@@ -225,14 +214,16 @@ func (c *importCommand) expandEntries(entries []importEntry) error {
 	if err := c.checkRemainingIsNotInput(entries); err != nil {
 		return err
 	}
-	c.files = make([]importFile, len(entries))
+	files := make([]importFile, len(entries))
 	for index, entry := range entries {
-		c.files[index].importEntry = entry
+		files[index].importEntry = entry
 	}
-	for _, path := range c.correctedPaths {
-		markCorrection(c.files, path)
+	// A row cannot hold the override of one file below its directory, and must not give that file the directory's.
+	overriddenFiles := slices.Clone(files)
+	if unusedFlag, err := c.applyOverrides(overriddenFiles); unusedFlag == "" && err == nil {
+		files = overriddenFiles
 	}
-	err := c.writeRemaining(nil)
+	err := newRemainingManifest(c.remainingPath, &c.importListFlags, files).write()
 	if err == nil {
 		c.excludedFile, err = os.Stat(c.remainingPath)
 	}
@@ -246,20 +237,14 @@ func (c *importCommand) getEpoch(file importFile) uint64 {
 	return *cmp.Or(file.epoch, file.defaultEpoch, &c.epoch)
 }
 
-func (c *importCommand) buildRequests() []client.ImportFile {
-	requests, optionsByEpoch := make([]client.ImportFile, len(c.files)), map[uint64][]client.AppendOption{}
+func (c *importCommand) buildRequestsWithEpochs() []client.ImportFile {
+	requests, optionsByEpoch := c.buildRequests(c.files, c.objects), map[uint64][]client.AppendOption{}
 	for index, file := range c.files {
-		request, epoch := &requests[index], c.getEpoch(file)
+		epoch := c.getEpoch(file)
 		if optionsByEpoch[epoch] == nil {
 			optionsByEpoch[epoch] = []client.AppendOption{client.WithEpoch(epoch)}
 		}
-		*request = client.ImportFile{
-			GroupName: file.group, Path: file.path, Directory: file.directory, RelativePath: file.getRelativePath(), ID: file.id, Copy: file.copyIndex, OtherOffsets: file.savedOffsets,
-			ExpectedSizeBytes: file.sizeBytes, SHA256: file.sha256, IsCorrection: file.isCorrection, Err: file.err, Options: optionsByEpoch[epoch],
-		}
-		if s3source.IsURL(file.path) {
-			request.Store = c.objects
-		}
+		requests[index].Options = optionsByEpoch[epoch]
 	}
 	return requests
 }
@@ -280,12 +265,16 @@ func (c *importCommand) refuseFiles() ([]client.ImportResult, error) {
 // reportImport prints the progress and the results of importFiles, which must use c.options.
 func (c *importCommand) reportImport(importFiles func() ([]client.ImportResult, error)) error {
 	startTime, progress := time.Now(), newImportProgress(c)
-	c.options.OnStart, c.options.OnProgress, c.options.OnDone, c.options.OnWait = progress.startFile, progress.updateFile, progress.finishFile, progress.printWait
+	c.options.OnStart, c.options.OnProgress, c.options.OnWait = progress.startFile, progress.updateFile, progress.printWait
+	c.options.OnDone = func(fileIndex int, result client.ImportResult) {
+		c.remaining.recordResult(fileIndex, result)
+		progress.finishFile(fileIndex, result)
+	}
+	stopUpdates := c.remaining.startUpdates(remainingInterval)
 	results, err := importFiles()
-	outputError := progress.close()
+	outputError := errors.Join(progress.close(), stopUpdates())
 	if results == nil {
 		return err
 	}
-	outputError = errors.Join(outputError, c.writeRemaining(results))
 	return errors.Join(cmp.Or(c.summarize(results, time.Since(startTime), progress.hasSent.Load()), err), outputError)
 }

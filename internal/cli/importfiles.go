@@ -17,7 +17,6 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/localpath"
 	"github.com/milvale/sidelog/internal/s3source"
-	"github.com/milvale/sidelog/internal/sourceid"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -32,23 +31,14 @@ type importFile struct {
 	info fs.FileInfo
 	// listedBytes is the size from info, or from the listing of a prefix.
 	listedBytes int64
-	// objectVersion is the sourceid.HashETag of an object below a listed prefix, or one that import-status has inspected.
-	objectVersion uint64
+	// listedETag is set for an object below a listed prefix.
+	listedETag string
 	// err is why the file cannot be imported, if that is known without the cluster.
 	err error
 }
 
 // getSizeBytes returns 0 if neither the manifest nor the listing has the size.
 func (f *importFile) getSizeBytes() int64 { return *cmp.Or(f.sizeBytes, &f.listedBytes) }
-
-func (e *importEntry) getName() string {
-	return (&client.ImportFile{Path: e.path, Directory: e.directory, ID: e.id}).GetName()
-}
-
-// getRelativePath returns the one spelling of relativePath. It keeps "..", whose meaning depends on the machine's links.
-func (e *importEntry) getRelativePath() string {
-	return strings.Join(slices.DeleteFunc(strings.Split(e.relativePath, "/"), func(element string) bool { return element == "" || element == "." }), "/")
-}
 
 // fileLister expands directories and prefixes, in lexical order.
 type fileLister struct {
@@ -121,12 +111,6 @@ func newListedFile(entry importEntry, info fs.FileInfo, err error) importFile {
 
 // makeChild returns the entry of path, which is below the directory e.
 func (e importEntry) makeChild(path string) importEntry {
-	if name, err := filepath.Rel(e.path, path); err == nil && e.relativePath != "" {
-		e.relativePath += "/" + name
-	}
-	if e.savedOffsets != nil {
-		e.copyIndex = cmp.Or(e.copyIndex, new(uint32(0)))
-	}
 	e.path, e.directory = path, cmp.Or(e.directory, e.path)
 	return e
 }
@@ -164,7 +148,7 @@ func (l *fileLister) listPrefix(ctx context.Context, entry importEntry) (childre
 			return nil, err
 		}
 		for _, object := range page {
-			children = append(children, importFile{importEntry: entry.makeChild(object.URL), listedBytes: object.SizeBytes, objectVersion: sourceid.HashETag(object.ETag)})
+			children = append(children, importFile{importEntry: entry.makeChild(object.URL), listedBytes: object.SizeBytes, listedETag: object.ETag})
 		}
 	}
 	return children, nil
@@ -244,20 +228,6 @@ func (l *fileLister) listPage(ctx context.Context, prefixURL, token string) (obj
 			return nil, "", err
 		}
 	}
-}
-
-// markCorrection sets isCorrection of the files that path names, by any spelling.
-func markCorrection(files []importFile, path string) (isListed bool) {
-	info, _ := os.Stat(path) // A missing file is the same as no other.
-	for index, file := range files {
-		if filepath.Base(file.path) != filepath.Base(path) {
-			continue
-		}
-		if other, _ := os.Stat(file.path); file.path == path || os.SameFile(info, other) {
-			files[index].isCorrection, isListed = true, true
-		}
-	}
-	return isListed
 }
 
 // checkFilesSettled fails each file that changes within settleTime of its last change, and drops

@@ -1,9 +1,16 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
 )
+
+var emptyDigest = api.ComputeDigest(nil)
 
 // jobStatus is the result of import-status. The pointers are nil without a manifest.
 type jobStatus struct {
@@ -14,10 +21,12 @@ type jobStatus struct {
 	MissingCount  int    `json:"missing_count"`
 	ConflictCount int    `json:"conflict_count"`
 	UnknownCount  int    `json:"unknown_count"`
-	// The sizes cover the files whose size the manifest, the file system or the group knows.
-	SavedBytes      int64 `json:"saved_bytes"`
-	RemainingBytes  int64 `json:"remaining_bytes"`
-	LastSavedUnixMs int64 `json:"last_saved_unix_ms"`
+	// The sizes cover the files whose size the manifest, the source or the group knows. The counts are those of the others.
+	SavedBytes                int64 `json:"saved_bytes"`
+	RemainingBytes            int64 `json:"remaining_bytes"`
+	SavedWithoutSizeCount     int   `json:"saved_without_size_count"`
+	RemainingWithoutSizeCount int   `json:"remaining_without_size_count"`
+	LastSavedUnixMs           int64 `json:"last_saved_unix_ms"`
 	// UnavailableGroupCount counts the groups that could not be read. Error is the cause of the first, or of the first unknown file.
 	UnavailableGroupCount int    `json:"unavailable_group_count"`
 	Error                 string `json:"error,omitempty"`
@@ -41,15 +50,13 @@ func (s *jobStatus) addGroup(g *jobGroup) {
 			s.Error = g.err.Error()
 		}
 	}
-	if len(g.records) > 0 {
-		s.LastSavedUnixMs = max(s.LastSavedUnixMs, g.records[len(g.records)-1].TimeUnixMs)
-	}
 	for index, result := range g.results {
-		switch getPlannedState(result) {
+		totalBytes, withoutSizeCount := &s.RemainingBytes, &s.RemainingWithoutSizeCount
+		switch getStatusState(result) {
 		case "saved":
 			s.SavedCount++
-			s.SavedBytes += result.SizeBytes
-			continue
+			s.LastSavedUnixMs = max(s.LastSavedUnixMs, result.SavedTime.UnixMilli())
+			totalBytes, withoutSizeCount = &s.SavedBytes, &s.SavedWithoutSizeCount
 		case "missing":
 			s.MissingCount++
 		case "conflict":
@@ -57,17 +64,44 @@ func (s *jobStatus) addGroup(g *jobGroup) {
 		default:
 			s.UnknownCount++
 		}
-		if s.RemainingBytes += result.SizeBytes; s.Error == "" && result.Err != nil {
+		if sizeBytes := getKnownSize(g.files[index], result); sizeBytes != nil {
+			*totalBytes += *sizeBytes
+		} else {
+			*withoutSizeCount++
+		}
+		if s.Error == "" && result.Err != nil {
 			s.Error = fmt.Sprintf("%s%s: %v", g.files[index].origin, g.files[index].path, result.Err)
 		}
 	}
 }
 
+// getStatusState is getPlannedState for import-status, to which a file is unknown if it is ambiguous or cannot be checked.
+func getStatusState(result client.ImportResult) string {
+	if state := getPlannedState(result); state != "refused" && (result.Err == nil || !result.IsAmbiguous) {
+		return state
+	}
+	return "unknown"
+}
+
+// getKnownSize returns nil for an absent source whose record, if it has one, was sent without a size.
+func getKnownSize(file importFile, result client.ImportResult) *int64 {
+	if sizeBytes := cmp.Or(result.SizeBytes, file.getSizeBytes()); sizeBytes > 0 || file.sizeBytes != nil || file.info != nil || bytes.Equal(result.Digest, emptyDigest) {
+		return &sizeBytes
+	}
+	return nil
+}
+
 func (s *jobStatus) String() string {
-	text := fmt.Sprintf("%d files (%s) are saved", s.SavedCount, formatSize(uint64(s.SavedBytes)))
+	size := formatSize(uint64(s.SavedBytes))
+	if s.SavedWithoutSizeCount > 0 && s.SavedWithoutSizeCount == s.SavedCount {
+		size = "size unknown"
+	} else if s.SavedWithoutSizeCount > 0 {
+		size += fmt.Sprintf(", and %d of unknown size", s.SavedWithoutSizeCount)
+	}
+	text := fmt.Sprintf("%d files (%s) are saved", s.SavedCount, size)
 	if s.FileCount != nil {
 		text = fmt.Sprintf("%d of %d files (%s) are saved, %d missing, %d in conflict and %d unknown",
-			s.SavedCount, *s.FileCount, formatSize(uint64(s.SavedBytes)), s.MissingCount, s.ConflictCount, s.UnknownCount)
+			s.SavedCount, *s.FileCount, size, s.MissingCount, s.ConflictCount, s.UnknownCount)
 	}
 	if s.LastSavedUnixMs > 0 {
 		text += "; the last was saved at " + time.UnixMilli(s.LastSavedUnixMs).Format(time.RFC3339)

@@ -13,18 +13,24 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/s3source"
 )
 
 // importListFlags holds the flags that say which files a job has.
 type importListFlags struct {
+	overrideFlags
 	manifestPaths []string
 	jobID         string
 	shard         shardValue
 	// otherShardEntries holds the entries that loadEntries has left out.
 	otherShardEntries []importEntry
+	// savedOffsets holds, for each group, the column saved_offsets of all its rows.
+	savedOffsets map[string][]client.OffsetRange
 }
 
 func (f *importListFlags) addFlags(flags *pflag.FlagSet) {
+	f.overrideFlags.addFlags(flags)
 	flags.StringArrayVar(&f.manifestPaths, "manifest", nil, "`FILE` with one GROUP[@EPOCH] PATH per line, or CSV with the columns group, path and optionally size, sha256 and id; - is standard input; can be repeated")
 	flags.StringVar(&f.jobID, "job-id", "", "names the import, whose files then cannot change; a new value imports the same files again")
 	flags.Var(&f.shard, "shard", "take only the groups of shard `I/N`, with I from 0 to N-1 or from 1 to N")
@@ -48,6 +54,10 @@ func (f *importListFlags) loadEntries(args []string, report io.Writer) (entries 
 	}
 	if f.shard.count > 0 && f.jobID == "" && len(entries) > 0 {
 		return nil, errors.New("--shard needs --job-id, with the same value for all shards")
+	}
+	f.savedOffsets = map[string][]client.OffsetRange{}
+	for _, entry := range entries {
+		f.savedOffsets[entry.group] = append(f.savedOffsets[entry.group], entry.savedOffsets...)
 	}
 	f.otherShardEntries = slices.DeleteFunc(slices.Clone(entries), func(entry importEntry) bool { return f.shard.ownsGroup(entry.group) })
 	return slices.DeleteFunc(entries, func(entry importEntry) bool { return !f.shard.ownsGroup(entry.group) }), api.ValidateJobID(f.jobID)
@@ -83,6 +93,25 @@ func (f *importListFlags) loadManifests(report io.Writer) (entries []importEntry
 		f.jobID = cmp.Or(f.jobID, first.jobID)
 	}
 	return entries, nil
+}
+
+// buildRequests describes files to the client, without their epochs. objects serves the URLs.
+func (f *importListFlags) buildRequests(files []importFile, objects client.ObjectStore) []client.ImportFile {
+	requests, hasRequest := make([]client.ImportFile, len(files)), map[string]bool{}
+	for index, file := range files {
+		request := &requests[index]
+		*request = client.ImportFile{
+			GroupName: file.group, Path: file.path, Directory: file.directory, ID: file.id, ExpectedSizeBytes: file.sizeBytes, SHA256: file.sha256,
+			Assumption: file.assumption, IsCorrection: file.isCorrection, CorrectsOffset: file.correctsOffset, Err: file.err,
+		}
+		if !hasRequest[file.group] {
+			hasRequest[file.group], request.SavedOffsets = true, f.savedOffsets[file.group]
+		}
+		if s3source.IsURL(file.path) {
+			request.Store = objects
+		}
+	}
+	return requests
 }
 
 // shardValue is a flag of the form I/N. The zero value owns every group.

@@ -19,10 +19,12 @@ type fileStateOutput struct {
 	Code      string `json:"code,omitempty"`
 	Outcome   string `json:"outcome,omitempty"`
 	IsBlocked bool   `json:"blocked,omitempty"`
+	// Overrides holds the manifest columns, as COLUMN=VALUE, of which each resolves a conflict.
+	Overrides []string `json:"overrides,omitempty"`
 }
 
 func newFileStateOutput(file importFile, state string, result client.ImportResult) fileStateOutput {
-	output := fileStateOutput{fileOutput: newFileOutput(file, state, result)}
+	output := fileStateOutput{fileOutput: newFileOutput(file, state, result), Overrides: listResolvingColumns(result.Conflict)}
 	if failure := api.AsError(result.Err); failure != nil {
 		output.Error, output.Code, output.Outcome, output.IsBlocked = result.Err.Error(), failure.Code.Label(), failure.Outcome.Label(), result.IsBlocked
 	} else if result.Duplicate {
@@ -55,7 +57,7 @@ func getPlannedState(result client.ImportResult) string {
 }
 
 func (c *importCommand) runDry(ctx context.Context, logClient *client.Client) error {
-	plan, err := logClient.PlanImport(ctx, c.buildRequests(), c.options)
+	plan, err := logClient.PlanImport(ctx, c.buildRequestsWithEpochs(), c.options)
 	if err != nil {
 		return err
 	}

@@ -26,12 +26,12 @@ type fileOutput struct {
 	Group     string `json:"group"`
 	Path      string `json:"path"`
 	ID        string `json:"id,omitempty"`
-	SizeBytes int64  `json:"size_bytes"`
+	SizeBytes *int64 `json:"size_bytes"`
 	Digest    string `json:"digest"`
 }
 
 func newFileOutput(file importFile, state string, result client.ImportResult) fileOutput {
-	return fileOutput{State: state, Group: file.group, Path: file.path, ID: file.id, SizeBytes: result.SizeBytes, Digest: hex.EncodeToString(result.Digest)}
+	return fileOutput{State: state, Group: file.group, Path: file.path, ID: file.id, SizeBytes: new(result.SizeBytes), Digest: hex.EncodeToString(result.Digest)}
 }
 
 // importOutput is the JSON form of an imported file.

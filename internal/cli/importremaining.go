@@ -27,7 +27,7 @@ func isRemainingManifest(path string) (bool, error) {
 		return false, fmt.Errorf("cannot write --remaining %s: %w", path, err)
 	}
 	header, _ := findCSVHeader(head)
-	return slices.Contains(header.columns, "default_epoch"), nil
+	return header.isRemaining(), nil
 }
 
 // checkRemainingIsNotInput fails if --remaining would overwrite or create a file of any shard, or drop the rows of other shards.

@@ -12,7 +12,7 @@ import (
 
 func TestRemainingManifestIsInvalidatedInEachSavedFormat(t *testing.T) {
 	t.Parallel()
-	text := remainingHeader + "g,/données" + strings.Repeat(",", len(manifestColumns)-2) + "\n"
+	text := remainingHeader + "g,/données" + strings.Repeat(",", strings.Count(remainingHeader, ",")-1) + "\n"
 	utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
 	require.NoError(t, err)
 	for format, content := range map[string]string{

@@ -9,29 +9,20 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
-	maxGroupScans        = 256
-	maxObjectInspections = 128
-	// scanStepTimeout bounds each request of a scan, so that one group cannot hold up the report.
-	scanStepTimeout = 10 * time.Second
-	// --wait pauses for minScanInterval, and for scanIntervalPerGroup for each incomplete group.
-	minScanInterval      = 500 * time.Millisecond
-	scanIntervalPerGroup = 500 * time.Microsecond
-	// It also pauses for this multiple of the time that the listing took.
-	scanIntervalPerListingTime = 4
+	// --wait pauses for minScanInterval, and for this multiple of the time that the listing and the scan took.
+	minScanInterval         = 500 * time.Millisecond
+	scanIntervalPerScanTime = 2
+	maxScanInterval         = 10 * time.Second
 )
 
 // importStatusCommand is one run of `sidelog import-status`.
@@ -42,21 +33,29 @@ type importStatusCommand struct {
 	prefix            string
 	waits, listsFiles bool
 	entries           []importEntry
-	groups            []*jobGroup
-	// objectsMutex guards objects and objectsError during a scan.
-	objectsMutex sync.Mutex
-	objectsError error
-	// inspectionSlots has the capacity maxObjectInspections.
-	inspectionSlots chan struct{}
+	monitor           *client.ImportMonitor
+	objectCache       objectCache
+	// groups holds the result of the latest scan of each group.
+	groups []*jobGroup
+}
+
+// jobGroup is one group's part of a job.
+type jobGroup struct {
+	name  string
+	files []importFile
+	// results has one element for each of files.
+	results []client.ImportResult
+	// err is set if the group could not be read.
+	err error
 }
 
 func newImportStatusCommand(options *globalOptions) *cobra.Command {
-	c := &importStatusCommand{fileLister: fileLister{isListingOnly: true}, inspectionSlots: make(chan struct{}, maxObjectInspections)}
+	c := &importStatusCommand{fileLister: fileLister{isListingOnly: true}}
 	command := &cobra.Command{
 		Use:   "import-status --job-id ID [--manifest FILE [--wait]]",
 		Short: "Show how much of an import job is saved, or wait until all of it is",
-		Long: "Show how much of an import job the groups have saved. It needs no source, so it works on any machine.\n" +
-			"A source that it can see is compared with its record, and read if it may have changed.\n" +
+		Long: "Show how much of an import job the groups have saved. It needs no source, and finds a file as import does:\n" +
+			"by its id, or else by its absolute path. A source that it can see is read, unless the manifest has its sha256.\n" +
 			"--wait fails once the job has made no progress for --timeout, whose default is then 1h.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -82,7 +81,7 @@ func newImportStatusCommand(options *globalOptions) *cobra.Command {
 func (c *importStatusCommand) listFiles(command *cobra.Command) (err error) {
 	if c.report = command.ErrOrStderr(); len(c.manifestPaths) > 0 {
 		if c.entries, err = c.loadEntries(nil, c.report); err == nil {
-			err = c.listEntries(command.Context(), c.entries)
+			err = c.updateListing(command.Context())
 		}
 		if err != nil || len(c.entries) == 0 {
 			return err
@@ -94,35 +93,6 @@ func (c *importStatusCommand) listFiles(command *cobra.Command) (err error) {
 		return errors.New("--job-id is not set; 'import --dry-run' checks an import that has none")
 	}
 	return nil
-}
-
-func (c *importStatusCommand) listGroups(ctx context.Context) error {
-	if len(c.manifestPaths) == 0 {
-		routes, err := c.client.ListGroups(ctx, c.prefix)
-		for _, route := range routes {
-			if c.shard.ownsGroup(route.Group) {
-				c.groups = append(c.groups, &jobGroup{name: route.Group})
-			}
-		}
-		return err
-	}
-	c.assignFiles()
-	return nil
-}
-
-// assignFiles gives each group its files of the latest listing. Every listing has the same groups.
-func (c *importStatusCommand) assignFiles() {
-	groups := map[string]*jobGroup{}
-	for _, g := range c.groups {
-		groups[g.name], g.files = g, nil
-	}
-	for index, file := range c.files {
-		if groups[file.group] == nil {
-			groups[file.group] = &jobGroup{name: file.group, digests: map[sourceKey]*sourceDigests{}}
-			c.groups = append(c.groups, groups[file.group])
-		}
-		groups[file.group].files = append(groups[file.group].files, &c.files[index])
-	}
 }
 
 // updateListing lists the entries again. A directory that was deleted or emptied, as after its import, keeps its files.
@@ -145,203 +115,157 @@ func (c *importStatusCommand) updateListing(ctx context.Context) error {
 		}
 	}
 	c.files = files
-	c.assignFiles()
-	return nil
-}
-
-// waitForJob returns the last status once it is complete or ctx has ended. It lists the manifest's
-// directories for each scan, and accepts only a scan of all groups, because either may have changed. It fails if ctx ends before that scan.
-func (c *importStatusCommand) waitForJob(ctx context.Context, status *jobStatus, scanCount int) (*jobStatus, error) {
-	var listingTime time.Duration
-	report := c.report
-	c.report = io.Discard // The first listing has reported the hidden files.
-	for printed := ""; !*status.IsComplete || scanCount < len(c.groups); {
-		if line := status.String(); line != printed && !*status.IsComplete {
-			printed = line
-			fmt.Fprintln(report, escapeText(line))
-		}
-		if !*status.IsComplete {
-			wakeup.Sleep(ctx, minScanInterval+time.Duration(scanCount)*scanIntervalPerGroup+scanIntervalPerListingTime*listingTime)
-		}
-		startTime := time.Now()
-		if err := c.updateListing(ctx); err != nil && *status.IsComplete {
-			return nil, fmt.Errorf("confirm that job %q is complete: %w", c.jobID, err)
-		} else if err != nil {
-			break // After the first listing, only the end of ctx is an error.
-		}
-		listingTime = time.Since(startTime)
-		status, scanCount = c.scanGroups(ctx, false, *status.IsComplete)
-	}
-	return status, nil
+	_, err := c.applyOverrides(c.files) // A flag may name a file that has yet to appear.
+	return err
 }
 
 func (c *importStatusCommand) run(ctx context.Context, s *session) error {
 	c.session = s
-	if err := c.listGroups(ctx); err != nil {
+	scan := c.listSavedFiles
+	if len(c.manifestPaths) > 0 {
+		scan = c.waitForJob
+	}
+	if err := scan(ctx); err != nil {
 		return err
 	}
-	status, scanCount := c.scanGroups(ctx, true, true)
-	if c.waits {
-		var err error
-		if status, err = c.waitForJob(ctx, status, scanCount); err != nil {
-			return err
-		}
-	}
+	status := c.getStatus()
 	if err := c.printFiles(); err != nil {
 		return err
 	}
-	if err := c.print(status, "%s", status); err != nil || !c.waits || *status.IsComplete {
+	if err := c.print(status, "%s", status); err != nil {
 		return err
 	}
-	return fmt.Errorf("job %q is incomplete", c.jobID)
+	if c.waits && !*status.IsComplete {
+		return errors.Join(fmt.Errorf("job %q is incomplete", c.jobID), c.getAdvice())
+	} else if advice := c.getAdvice(); advice != nil && !c.json {
+		fmt.Fprintln(c.command.ErrOrStderr(), escapeLines(advice.Error()))
+	}
+	return nil
 }
 
-// scanGroups updates the results of all groups. Unless scansAll, it reads the keys only of those that were incomplete.
-func (c *importStatusCommand) scanGroups(ctx context.Context, isFirst, scansAll bool) (status *jobStatus, scanCount int) {
-	c.objectsError = nil
-	var scans errgroup.Group
-	scans.SetLimit(maxGroupScans)
+func (c *importStatusCommand) getStatus() *jobStatus {
+	return newJobStatus(c.jobID, c.groups, len(c.manifestPaths) > 0)
+}
+
+// getAdvice returns an error that says how to count the ambiguous files as saved, or nil.
+func (c *importStatusCommand) getAdvice() error {
+	var files []importFile
 	for _, g := range c.groups {
-		isScanned := scansAll || !g.isComplete
-		if isScanned {
-			scanCount++
-		}
-		scans.Go(func() error {
-			recordCount := len(g.records)
-			if isScanned {
-				if err := g.scanKeys(ctx, c.client, c.jobID); isFirst || ctx.Err() == nil {
-					g.err = err
-				}
+		for index, result := range g.results {
+			if result.Conflict != nil && result.Conflict.AcceptsAssumeSaved {
+				files = append(files, importFile{importEntry: importEntry{path: g.files[index].path, override: override{assumption: client.AssumeSaved}}})
 			}
-			if c.updateResults(ctx, g, isScanned); isFirst || len(g.records) > recordCount {
+		}
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d files may have been saved from other paths. If they were, this command counts them:\n  %s", len(files), formatCommand(c.args, c.command.Flags(), files))
+}
+
+// waitForJob scans the manifest's groups, and with --wait the incomplete ones again until the job is complete or ctx has ended. It lists the
+// directories for each scan, and accepts only a scan of all groups, because either may have changed. It fails if ctx ends before that scan.
+func (c *importStatusCommand) waitForJob(ctx context.Context) error {
+	report, isFirst := c.report, true
+	c.report = io.Discard // The first listing has reported the hidden files.
+	c.objectCache.store = c.objects
+	c.monitor = c.client.NewImportMonitor(client.ImportOptions{
+		JobID: c.jobID, SkipAmbiguous: c.skipsAmbiguous, Timeout: min(c.timeout, scanStepTimeout),
+		OnCheck: func() {
+			if isFirst { // A repeated check is no progress.
 				c.watchdog.reportProgress()
 			}
+		},
+	})
+	for printed, scansAll, startTime := "", true, time.Now(); ; isFirst = false {
+		previous := c.getStatus()
+		hasSkipped, err := c.scanGroups(ctx, scansAll)
+		status := c.getStatus()
+		switch {
+		case err != nil, !c.waits, *status.IsComplete && !hasSkipped:
+			return err
+		case isFirst || status.SavedCount > previous.SavedCount || status.LastSavedUnixMs > previous.LastSavedUnixMs:
+			c.watchdog.reportProgress()
+		}
+		if scansAll = *status.IsComplete; !scansAll {
+			if line := status.String(); line != printed {
+				printed = line
+				fmt.Fprintln(report, escapeText(line))
+			}
+			wakeup.Sleep(ctx, minScanInterval+min(scanIntervalPerScanTime*time.Since(startTime), maxScanInterval))
+		}
+		startTime = time.Now()
+		if err := c.updateListing(ctx); err != nil && (scansAll || ctx.Err() == nil) {
+			return fmt.Errorf("confirm that job %q is complete: %w", c.jobID, err)
+		} else if err != nil {
 			return nil
-		})
+		}
 	}
-	_ = scans.Wait() // The functions return nil.
-	return newJobStatus(c.jobID, c.groups, len(c.manifestPaths) > 0), scanCount
+}
+
+// scanGroups replaces groups. Unless scansAll, it skips those whose files were all saved and have not changed in number.
+func (c *importStatusCommand) scanGroups(ctx context.Context, scansAll bool) (hasSkipped bool, err error) {
+	groups, previousGroups := groupFiles(c.files), map[string]*jobGroup{}
+	for _, g := range c.groups {
+		previousGroups[g.name] = g
+	}
+	var (
+		scannedGroups []*jobGroup
+		files         []importFile
+	)
+	for index, g := range groups {
+		previous := previousGroups[g.name]
+		if !scansAll && len(previous.files) == len(g.files) && !slices.ContainsFunc(previous.results, func(result client.ImportResult) bool { return !result.Duplicate }) {
+			groups[index], hasSkipped = previous, true
+		} else {
+			scannedGroups, files = append(scannedGroups, g), append(files, g.files...)
+		}
+	}
+	c.objectCache.startScan(ctx, files, scansAll)
+	results, err := c.monitor.GetStatus(ctx, c.buildRequests(files, &c.objectCache))
+	if err != nil || ctx.Err() != nil && !scansAll {
+		return hasSkipped, err // The previous scan says more than an interrupted one.
+	}
+	for _, g := range scannedGroups {
+		g.results, results = results[:len(g.files)], results[len(g.files):]
+		for index, result := range g.results {
+			if !result.Duplicate {
+				c.objectCache.infos.Delete(g.files[index].path)
+			}
+			isUnavailable := api.GetCode(result.Err) == api.Code_CODE_UNAVAILABLE || api.GetCode(result.Err) == api.Code_CODE_TIMEOUT
+			if isUnavailable && result.Conflict == nil && g.files[index].err == nil && !errors.Is(result.Err, client.ErrStoreUnavailable) {
+				g.err = cmp.Or(g.err, result.Err)
+			}
+		}
+	}
+	c.groups = groups
+	return hasSkipped, nil
+}
+
+// groupFiles returns the groups in the order of their first files.
+func groupFiles(files []importFile) (groups []*jobGroup) {
+	groupsByName := map[string]*jobGroup{}
+	for _, file := range files {
+		if groupsByName[file.group] == nil {
+			groupsByName[file.group] = &jobGroup{name: file.group}
+			groups = append(groups, groupsByName[file.group])
+		}
+		groupsByName[file.group].files = append(groupsByName[file.group].files, file)
+	}
+	return groups
 }
 
 func (c *importStatusCommand) printFiles() error {
+	if !c.listsFiles {
+		return nil
+	}
 	writer := bufio.NewWriter(watchedWriter{c.command.OutOrStdout(), c.watchdog})
 	for _, g := range c.groups {
 		for index, result := range g.results {
-			if c.listsFiles {
-				_ = newFileStateOutput(*g.files[index], getPlannedState(result), result).print(writer, c.json, "") // The writer's error is sticky.
-			}
+			output := newFileStateOutput(g.files[index], getStatusState(result), result)
+			output.SizeBytes = getKnownSize(g.files[index], result)
+			_ = output.print(writer, c.json, "") // The writer's error is sticky.
 		}
 	}
 	return writer.Flush()
-}
-
-// jobGroup is one group's part of a job.
-type jobGroup struct {
-	name  string
-	files []*importFile
-	group *client.Group
-	// records holds the job's files among the group's keys through lastSequence.
-	records      []*pb.KeyRecord
-	lastSequence uint64
-	addedIDs     addedIDs
-	// locations holds the last location of a record by its offset.
-	locations map[uint64]*pb.KeyRecord
-	// reportedInodes holds the latest location of each inode, also if its record has another one since.
-	reportedInodes map[uint64]*pb.KeyRecord
-	// digests holds those of the sources that were read.
-	digests map[sourceKey]*sourceDigests
-	// objectInfos maps the URL of each inspected object to its client.ObjectInfo, or to an error that may pass.
-	objectInfos *sync.Map
-
-	// results has one element for each of files. err is that of the latest scan.
-	results    []client.ImportResult
-	err        error
-	isComplete bool
-}
-
-// scanKeys reads the keys that the group has stored since the last call.
-func (g *jobGroup) scanKeys(ctx context.Context, logClient *client.Client, jobID string) (err error) {
-	for isLast := false; !isLast && err == nil; {
-		stepContext, cancel := context.WithTimeout(ctx, scanStepTimeout)
-		if g.group == nil {
-			g.group, err = logClient.OpenGroup(stepContext, g.name)
-		}
-		if err == nil {
-			isLast, err = g.readKeyPage(stepContext, jobID)
-		}
-		cancel()
-	}
-	// The import may yet create the group, or a recovery has replaced it.
-	if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
-		*g = jobGroup{name: g.name, files: g.files, digests: g.digests}
-		return nil
-	}
-	return err
-}
-
-func (g *jobGroup) readKeyPage(ctx context.Context, jobID string) (isLast bool, err error) {
-	page, err := g.group.TryListKeys(ctx, g.lastSequence)
-	for _, key := range page.GetKeys() {
-		record := &pb.KeyRecord{}
-		if err := record.UnmarshalVT(key.Record); err != nil {
-			return false, fmt.Errorf("decode key %d of group %q: %w", key.Sequence, g.name, err)
-		}
-		if record.IsImportKey(jobID) || replica.IsAddedID(jobID, record) {
-			g.addRecord(record)
-		} else if replica.IsLastLocation(jobID, record) {
-			if g.locations == nil {
-				g.locations = map[uint64]*pb.KeyRecord{}
-			}
-			g.locations[record.Result.GetOffset()] = record
-		} else if replica.IsInodeLocation(jobID, record) {
-			if g.reportedInodes == nil {
-				g.reportedInodes = map[uint64]*pb.KeyRecord{}
-			}
-			g.reportedInodes[record.ImportLocation.EntryFingerprint] = record
-		}
-		g.lastSequence = key.Sequence
-	}
-	return page.GetStatus() != nil, err
-}
-
-// addRecord takes records in the order of their sequences. Their offsets ascend, except for a record that adds an ID to a saved file.
-func (g *jobGroup) addRecord(record *pb.KeyRecord) {
-	offset := record.Result.GetOffset()
-	if !record.ImportFile.NameIsId || len(g.records) == 0 || offset > g.records[len(g.records)-1].Result.GetOffset() {
-		g.records = append(g.records, record)
-		return
-	}
-	if g.addedIDs == nil {
-		g.addedIDs = addedIDs{}
-	}
-	g.addedIDs[record.ImportFile.GetOriginOffset(offset)] = string(record.ImportFile.Name)
-	// A file that was saved before cluster version 2 has no other record of its job.
-	compareOffset := func(other *pb.KeyRecord, offset uint64) int { return cmp.Compare(other.Result.GetOffset(), offset) }
-	if index, isFound := slices.BinarySearchFunc(g.records, offset, compareOffset); !isFound {
-		g.records = slices.Insert(g.records, index, record)
-	}
-}
-
-// updateResults follows a scan. Without a manifest, the saved files become the group's files.
-func (c *importStatusCommand) updateResults(ctx context.Context, g *jobGroup, isScanned bool) {
-	if g.files == nil {
-		for _, record := range g.records {
-			file := newSavedFile(g.name, record.ImportFile, g.addedIDs.getID(record))
-			g.files, g.results = append(g.files, file), append(g.results, compareWithRecord(file, record))
-		}
-		return
-	}
-	matches, results := matchFiles(g.files, g.records, g.addedIDs, g.locations, g.reportedInodes)
-	g.results, g.isComplete = results, true
-	c.inspectObjects(ctx, g, isScanned && !slices.ContainsFunc(results, func(result client.ImportResult) bool { return !result.Duplicate }))
-	for index := range results {
-		result := &results[index]
-		if result.Duplicate {
-			result.Err = c.compareSource(ctx, g, g.files[index], matches[index])
-			result.Duplicate = result.Err == nil
-		}
-		if g.isComplete = g.isComplete && result.Duplicate; !result.Duplicate && g.err != nil {
-			result.Err = g.err
-		}
-	}
 }

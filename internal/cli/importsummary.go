@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -17,11 +18,7 @@ func (c *importCommand) summarize(results []client.ImportResult, elapsed time.Du
 		savedCount, duplicateCount int
 		savedBytes                 uint64
 	)
-	for index, result := range results {
-		if result.Duplicate && result.MovedFrom != "" {
-			fmt.Fprintf(c.report, "%s counts as moved from %s, which is saved at offset %d; a new --job-id imports it again\n",
-				escapeText(c.files[index].path), escapeText(result.MovedFrom), result.Offset)
-		}
+	for _, result := range results {
 		switch {
 		case result.Err != nil:
 		case result.Duplicate:
@@ -63,9 +60,11 @@ func (c *importCommand) joinFailures(results []client.ImportResult, isUnsent boo
 	case isInterrupted:
 		return errors.New(summary)
 	case isUnsent:
-		return fmt.Errorf("%d of %d files failed their checks, and nothing was sent:\n%w", failedCount, len(results), joinFirstErrors(errs))
+		summary = fmt.Sprintf("%d of %d files failed their checks, and nothing was sent", failedCount, len(results))
+	default:
+		summary += ". The first failure in each group"
 	}
-	return fmt.Errorf("%s. The first failure in each group:\n%w", summary, joinFirstErrors(errs))
+	return fmt.Errorf("%s:\n%w\n%s", summary, joinFirstErrors(errs), formatAdvice(c.files, results, c.args, c.command.Flags()))
 }
 
 func isMistakeOfFile(err error) bool {
@@ -74,13 +73,11 @@ func isMistakeOfFile(err error) bool {
 }
 
 func (c *importCommand) getAdvice(file importFile, result client.ImportResult) string {
-	switch code := api.GetCode(result.Err); {
-	case result.IsAmbiguous && c.jobID == "":
-		return "; a new --job-id imports it as a new file, and --skip-ambiguous treats it as saved"
-	case result.IsAmbiguous:
-		return "; a list with both files imports it as a new file, and --skip-ambiguous treats it as saved"
-	case code == api.Code_CODE_KEY_CONFLICT:
-		return fmt.Sprintf("; to save this version as a new record and go on with the job, add --correct %q; if it is another file, give it an id in a manifest", file.path)
+	switch code, columns := api.GetCode(result.Err), listResolvingColumns(result.Conflict); {
+	case columns != nil && file.origin != "":
+		return "; the column " + strings.Join(columns, " or ") + " in this row resolves that"
+	case columns == nil && result.Conflict != nil && c.savedOffsets[file.group] != nil:
+		return "; if the other is a file that saved_offsets stands for, import the full list instead"
 	case code == api.Code_CODE_GROUP_NOT_FOUND:
 		return "; --create creates missing groups"
 	case errors.Is(result.Err, context.DeadlineExceeded):

@@ -36,18 +36,14 @@ type importEntry struct {
 	group, path string
 	// origin prefixes errors: "MANIFEST:LINE: ", or empty for an argument.
 	origin string
-	// relativePath is path as the manifest has it, if that is not absolute.
-	relativePath string
 	// epoch replaces --epoch, which replaces defaultEpoch: the --epoch of the run that wrote the manifest.
 	epoch, defaultEpoch *uint64
 	// The remaining fields are optional columns of a CSV manifest. client.ImportFile describes them.
 	id, directory string
 	sizeBytes     *int64
 	sha256        []byte
-	copyIndex     *uint32
-	isCorrection  bool
-	// savedOffsets holds the group's saved files, which the manifest omits, if the path could
-	// not be listed. The files that appear there may have the names and bytes of those.
+	override
+	// savedOffsets holds those of the group's saved files that the manifest omits.
 	savedOffsets []client.OffsetRange
 	// includesHidden is the --include-hidden of the run that wrote the manifest.
 	includesHidden bool
@@ -84,15 +80,13 @@ func parseManifest(input io.Reader, manifestPath string) (*manifest, error) {
 		return nil, fmt.Errorf("manifest %s is outdated: an import with this --remaining ended before it had read its list; run that import again, "+
 			"or delete the lines OUTDATED to import what the run before it left", manifestPath)
 	}
-	if line, rest := cutLine(text); strings.HasPrefix(line, minRemainingColumns) && rest == "" {
-		return m, nil
-	}
-	if header, isCSV := findCSVHeader(text); isCSV {
+	header, isCSV := findCSVHeader(text)
+	if isCSV {
 		err = m.parseCSV(header)
 	} else {
 		err = m.parseLines(text)
 	}
-	if err == nil && len(m.entries) == 0 {
+	if err == nil && len(m.entries) == 0 && !header.isRemaining() {
 		err = fmt.Errorf("manifest %s lists no files, expected lines of GROUP PATH, or rows below a CSV header", manifestPath)
 	}
 	return m, err
@@ -146,7 +140,7 @@ func (m *manifest) parseLine(entry *importEntry, line string) error {
 	if separatorIndex < 0 {
 		return fmt.Errorf("expected GROUP and PATH separated by a space or a tab, or a CSV header with the columns group and path; found %.140q", line)
 	}
-	m.setPath(entry, trimQuotes(strings.TrimSpace(line[separatorIndex:])))
+	entry.path = m.resolvePath(trimQuotes(strings.TrimSpace(line[separatorIndex:])))
 	return entry.setGroup(trimQuotes(line[:separatorIndex]))
 }
 
@@ -163,12 +157,6 @@ func (m *manifest) resolvePath(path string) string {
 }
 
 func isAbsolute(path string) bool { return filepath.IsAbs(path) || s3source.IsURL(path) }
-
-func (m *manifest) setPath(entry *importEntry, path string) {
-	if entry.path = m.resolvePath(path); !isAbsolute(path) {
-		entry.relativePath = path
-	}
-}
 
 // setGroup parses GROUP[@EPOCH].
 func (e *importEntry) setGroup(text string) error {

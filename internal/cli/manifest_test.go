@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
@@ -42,7 +43,7 @@ func TestParseManifestVariants(t *testing.T) {
 		for index := range list.entries {
 			list.entries[index].origin = ""
 		}
-		require.Equal(t, []importEntry{{group: "range-1", path: "/data/a b.sst"}, {group: "range-2", path: "/jobs/é #2.sst", relativePath: "é #2.sst"}}, list.entries, name)
+		require.Equal(t, []importEntry{{group: "range-1", path: "/data/a b.sst"}, {group: "range-2", path: "/jobs/é #2.sst"}}, list.entries, name)
 	}
 }
 
@@ -62,13 +63,16 @@ func TestParseCSVManifestNamesEveryBadRow(t *testing.T) {
 		{"g,a,-1,,,", "invalid size"},
 		{"g,a,9223372036854775808,,,", "invalid size"},
 		{"g,a,1,abcd,,", "invalid sha256"},
-		{"g,a,,,4294967296,", "invalid copy"},
-		{"g,a,b,1,,,x", "the row has 7 fields"},
+		{"g,a,,,yes,", "invalid assume"},
+		{"g,a,,,,,@x", "invalid correction"},
+		{"g,a,,,,,,4..2", "invalid saved_offsets"},
+		{"g,a,,,,,,0..4x", "invalid saved_offsets"},
+		{"g,a,b,1,,,,,x", "the row has 9 fields"},
 		{`g,a"b,,,,`, "bare \""},
 		{"g,/a,,,,/b", "the path \"/a\" is not below"},
 		{",a,,,,", "invalid group name"},
 	}
-	text := "Group,Path,Size,SHA-256,copy,directory\n"
+	text := "Group,Path,Size,SHA-256,assume,directory,correction,saved_offsets\n"
 	for _, row := range rows {
 		text += row[0] + "\n"
 	}
@@ -98,20 +102,44 @@ func TestSpreadsheetErrorValueIsNoComment(t *testing.T) {
 	}
 }
 
+func TestCorrectionColumn(t *testing.T) {
+	for text, expected := range map[string]string{"": "false", "0": "false", "FALSE": "false", "1": "true", "1.0": "true", "True": "true", "@0": "@0", "@1": "@1", "7": "@7", "12.0": "@12"} {
+		var actual override
+		require.NoError(t, actual.parseCorrection(text), text)
+		require.Equal(t, expected, actual.formatCorrection(), text)
+	}
+}
+
 func TestRemainingManifestKeepsEveryField(t *testing.T) {
 	const text = " a,\"b\"\n# c\r\n\r\r\n\n\xff#; \r"
 	failed := importEntry{
 		group: "g", path: "/in/" + text, directory: "/in", id: text, sizeBytes: new(int64(0)), sha256: bytes.Repeat([]byte{1}, 32), epoch: new(uint64(7)),
-		defaultEpoch: new(uint64(6)), isCorrection: true, relativePath: "in/a",
+		defaultEpoch: new(uint64(6)), override: override{assumption: client.AssumeNew, isCorrection: true, correctsOffset: new(uint64(1))}, includesHidden: true,
 	}
-	path := filepath.Join(t.TempDir(), "remaining.csv")
-	files := []importFile{{importEntry: importEntry{group: "g", path: "/saved"}}, {importEntry: failed}}
-	require.NoError(t, writeRemainingManifest(path, "night, 1\r", files, []client.ImportResult{{}, {Err: io.EOF, Copy: new(uint32(2))}}))
+	path, saved := filepath.Join(t.TempDir(), "remaining.csv"), importFile{importEntry: importEntry{group: "g", path: "/saved"}}
+	flags := &importListFlags{jobID: "night, 1\r", savedOffsets: map[string][]client.OffsetRange{"g": {{First: 4, Last: 9}, {First: 5, Last: 6}}}}
+	remaining := newRemainingManifest(path, flags, []importFile{saved, saved, {importEntry: failed}})
+	stop := remaining.startUpdates(time.Hour)
+	for index, result := range []client.ImportResult{{AppendResult: client.AppendResult{Offset: 3}}, {}, {Err: io.EOF}} {
+		remaining.recordResult(index, result)
+	}
+	require.NoError(t, stop())
 	list, err := loadManifest(path)
 	require.NoError(t, err)
-	failed.origin, failed.copyIndex = path+":2: ", new(uint32(2))
-	failed.savedOffsets = []client.OffsetRange{{}}
+	failed.origin, failed.savedOffsets = path+":2: ", []client.OffsetRange{{}, {First: 3, Last: 9}}
 	require.Equal(t, &manifest{path: path, entries: []importEntry{failed}, jobID: "night, 1\r"}, list)
+}
+
+func TestRemainingManifestsOfEarlierReleasesAreRead(t *testing.T) {
+	const thirdHeader = "group,path,size,sha256,id,job_id,epoch,directory,copy,default_epoch,correction"
+	for _, header := range []string{thirdHeader, thirdHeader + ",relative_path,saved_offsets,include_hidden"} {
+		for entryCount, rows := range []string{"", "g,/in/p,,,,j,,/in,2,,false\n"} {
+			list, err := parseManifest(strings.NewReader(header+"\n"+rows), "left.csv")
+			require.NoError(t, err)
+			require.Len(t, list.entries, entryCount)
+			require.Empty(t, list.ignoredColumns)
+		}
+	}
 }
 
 // Hosts with different releases share a job, so the assignment is fixed.
@@ -142,7 +170,7 @@ func TestListImportFiles(t *testing.T) {
 		var lister fileLister
 		require.NoError(t, lister.listEntries(t.Context(), entries))
 		for _, file := range lister.files {
-			if names = append(names, file.getName()); file.err != nil {
+			if names = append(names, (&client.ImportFile{Path: file.path, Directory: file.directory}).GetName()); file.err != nil {
 				err = errors.Join(err, fmt.Errorf("%s%w", file.origin, file.err))
 			}
 		}

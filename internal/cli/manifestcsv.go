@@ -1,43 +1,29 @@
 package cli
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/csv"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
-	"math/rand/v2"
-	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/s3source"
 )
 
-const (
-	// remainingHeader has every column. With at least minRemainingColumns and no row, it is the one manifest that may list no file.
-	remainingHeader     = minRemainingColumns + ",relative_path,saved_offsets,include_hidden\n"
-	minRemainingColumns = "group,path,size,sha256,id,job_id,epoch,directory,copy,default_epoch,correction"
-	offsetRangeFormat   = "%d..%d"
-)
+// remainingHeader has every column.
+const remainingHeader = "group,path,size,sha256,id,job_id,epoch,correction,assume,saved_offsets,directory,default_epoch,include_hidden\n"
 
 var (
-	manifestColumns = strings.Split(strings.TrimSpace(remainingHeader), ",")
+	// manifestColumns also has those that only earlier releases wrote to a remaining manifest, which have no effect.
+	manifestColumns = append(strings.Split(strings.TrimSpace(remainingHeader), ","), "copy", "relative_path")
 	columnSpellings = strings.NewReplacer("sha_256", "sha256", "size_bytes", "size")
-	// outdatedMarker follows the remaining manifest of an earlier run, until this process can replace it.
-	outdatedMarker  = fmt.Sprintf("OUTDATED,,%016x\n", rand.Uint64())
-	outdatedPattern = regexp.MustCompile(`(?m)^OUTDATED,,[0-9a-f]{16}`)
 )
 
 // csvHeader locates the header of a CSV manifest.
@@ -48,6 +34,9 @@ type csvHeader struct {
 	// rows is the text after the header.
 	rows string
 }
+
+// isRemaining reports whether the header has a column that only --remaining writes.
+func (h csvHeader) isRemaining() bool { return slices.Contains(h.columns, "default_epoch") }
 
 // findCSVHeader looks for the columns group and path in the first line that is neither blank nor a comment.
 func findCSVHeader(text string) (header csvHeader, isFound bool) {
@@ -149,8 +138,7 @@ func (m *manifest) parseRow(entry *importEntry, row map[string]string) error {
 	if row["path"] == "" {
 		return errors.New("the path is empty")
 	}
-	m.setPath(entry, row["path"])
-	entry.relativePath = cmp.Or(row["relative_path"], entry.relativePath)
+	entry.path = m.resolvePath(row["path"])
 	if entry.id = row["id"]; row["directory"] != "" {
 		entry.directory = m.resolvePath(row["directory"])
 		if !isBelowDirectory(entry.path, entry.directory) {
@@ -166,21 +154,54 @@ func (m *manifest) parseRow(entry *importEntry, row map[string]string) error {
 			return fmt.Errorf("invalid sha256 %.140q: expected %d hexadecimal digits", text, 2*sha256.Size)
 		}
 	}
-	for text := range strings.FieldsSeq(row["saved_offsets"]) {
-		var offsets client.OffsetRange
-		if _, err := fmt.Sscanf(text, offsetRangeFormat, &offsets.First, &offsets.Last); err != nil {
-			return fmt.Errorf("invalid saved_offsets %.140q: expected ranges such as 0..4", text)
-		}
-		entry.savedOffsets = append(entry.savedOffsets, offsets)
-	}
-	for column, value := range map[string]*bool{"correction": &entry.isCorrection, "include_hidden": &entry.includesHidden} {
-		var err error
-		if *value, err = strconv.ParseBool(cmp.Or(row[column], "false")); err != nil {
-			return fmt.Errorf("invalid %s %.140q: expected true or false", column, row[column])
-		}
+	var err error
+	if entry.includesHidden, err = strconv.ParseBool(cmp.Or(row["include_hidden"], "false")); err != nil {
+		return fmt.Errorf("invalid include_hidden %.140q: expected true or false", row["include_hidden"])
 	}
 	return cmp.Or(entry.setGroup(row["group"]), api.ValidateJobID(m.jobID), parseColumn(row, "default_epoch", &entry.defaultEpoch),
-		parseColumn(row, "size", &entry.sizeBytes), parseColumn(row, "epoch", &entry.epoch), parseColumn(row, "copy", &entry.copyIndex))
+		parseColumn(row, "size", &entry.sizeBytes), parseColumn(row, "epoch", &entry.epoch),
+		entry.parseAssumption(row["assume"]), entry.parseCorrection(row["correction"]), entry.parseSavedOffsets(row["saved_offsets"]))
+}
+
+func (o *override) parseAssumption(text string) error {
+	for assumption, name := range assumptionNames {
+		if strings.EqualFold(text, name) {
+			o.assumption = assumption
+		}
+	}
+	if text != "" && o.assumption == client.AssumeNothing {
+		return fmt.Errorf("invalid assume %.140q: expected saved, new or same-name", text)
+	}
+	return nil
+}
+
+// parseCorrection reads 0 and 1 as the booleans that a data frame writes, so those two offsets need their "@".
+func (o *override) parseCorrection(text string) (err error) {
+	number := strings.TrimSuffix(text, ".0")
+	if o.isCorrection, err = strconv.ParseBool(cmp.Or(number, "false")); err == nil {
+		return nil
+	}
+	offset, err := strconv.ParseUint(strings.TrimPrefix(number, "@"), 10, 64)
+	if o.isCorrection, o.correctsOffset = true, &offset; err != nil {
+		return fmt.Errorf("invalid correction %.140q: expected true, false or an offset such as @7", text)
+	}
+	return nil
+}
+
+func (e *importEntry) parseSavedOffsets(field string) error {
+	for text := range strings.FieldsSeq(field) {
+		firstText, lastText, isRange := strings.Cut(text, "..")
+		if !isRange {
+			lastText = firstText
+		}
+		first, firstError := strconv.ParseUint(firstText, 10, 63)
+		last, lastError := strconv.ParseUint(lastText, 10, 63)
+		if firstError != nil || lastError != nil || last < first {
+			return fmt.Errorf("invalid saved_offsets %.140q: expected offsets or ascending ranges, such as 0..4 7", text)
+		}
+		e.savedOffsets = append(e.savedOffsets, client.OffsetRange{First: first, Last: last})
+	}
+	return nil
 }
 
 // isBelowDirectory accepts each object of a prefix, because ".." has no meaning in a key.
@@ -190,7 +211,7 @@ func isBelowDirectory(path, directory string) bool {
 }
 
 // parseColumn leaves value unchanged if the field is empty.
-func parseColumn[T int64 | uint64 | uint32](row map[string]string, column string, value **T) error {
+func parseColumn[T int64 | uint64](row map[string]string, column string, value **T) error {
 	if row[column] == "" {
 		return nil
 	}
@@ -200,122 +221,4 @@ func parseColumn[T int64 | uint64 | uint32](row map[string]string, column string
 		return fmt.Errorf("invalid %s %.140q: expected a decimal number without a unit or separators", column, row[column])
 	}
 	return nil
-}
-
-// writeRemainingManifest lists the files that failed, or all if results is nil, with everything that identifies them in the full list.
-func writeRemainingManifest(path, jobID string, files []importFile, results []client.ImportResult) error {
-	workingDirectory, err := filepath.Abs(".")
-	if err != nil {
-		return err
-	}
-	formatPath := func(path string) string {
-		if path != "" && !isAbsolute(path) {
-			path = workingDirectory + string(filepath.Separator) + path // filepath.Join would remove ".." after a link.
-		}
-		return quoteField(path)
-	}
-	savedOffsets, hasSavedWithoutSHA256 := map[string][]client.OffsetRange{}, map[string]bool{}
-	hasSkippedAmbiguous, hasListingError := map[string]bool{}, map[string]bool{}
-	for index, result := range results {
-		group := files[index].group
-		hasSkippedAmbiguous[group] = hasSkippedAmbiguous[group] || (result.Err == nil && result.IsAmbiguous)
-		hasListingError[group] = hasListingError[group] || files[index].err != nil
-		if result.Err == nil && files[index].sha256 == nil {
-			hasSavedWithoutSHA256[group] = true
-		}
-		switch ranges := savedOffsets[group]; {
-		case result.Err != nil:
-		case len(ranges) > 0 && ranges[len(ranges)-1].Last+1 == result.Offset:
-			ranges[len(ranges)-1].Last++
-		default:
-			savedOffsets[group] = append(ranges, client.OffsetRange{First: result.Offset, Last: result.Offset})
-		}
-	}
-	return localfile.WriteDurably(path, func(output io.Writer) error {
-		writer := bufio.NewWriter(output)
-		fmt.Fprint(writer, remainingHeader)
-		for index, file := range files {
-			var result client.ImportResult
-			if results != nil {
-				result = results[index]
-			}
-			// Files with a SHA-256 are numbered among themselves without being read.
-			hasUncertainCopy := result.Copy != nil && result.Digest == nil
-			if file.sha256 != nil {
-				hasUncertainCopy = result.Copy != nil && (hasSavedWithoutSHA256[file.group] || file.savedOffsets != nil)
-			}
-			// Without a copy index, a file with an ID keeps the aliases that find the records of the saved files.
-			newOffsets := savedOffsets[file.group]
-			if file.id != "" && cmp.Or(result.Copy, file.copyIndex) == nil && !result.IsBlocked && !result.IsAmbiguous {
-				if hasUncertainCopy = true; hasSkippedAmbiguous[file.group] {
-					newOffsets = nil // The record that an ambiguous file got may be this file's.
-				}
-			}
-			// The record of an ambiguous file may be that of a file that could not be listed.
-			if file.id == "" && result.Err != nil && result.IsAmbiguous && hasListingError[file.group] &&
-				!slices.ContainsFunc(newOffsets, func(saved client.OffsetRange) bool {
-					return saved.First <= result.Offset && result.Offset <= saved.Last
-				}) {
-				hasUncertainCopy = true
-			}
-			if results == nil || result.Err != nil {
-				fmt.Fprintf(writer, "%s,%s,%s,%x,%s,%s,%s,%s,%s,%s,%t,%s,%s,%t\n", file.group, formatPath(file.path), formatOptional(file.sizeBytes), file.sha256,
-					quoteField(file.id), quoteField(jobID), formatOptional(file.epoch), formatPath(file.directory), formatOptional(cmp.Or(result.Copy, file.copyIndex)),
-					formatOptional(file.defaultEpoch), file.isCorrection && !result.HasRecord, quoteField(file.relativePath),
-					formatSavedOffsets(file, hasUncertainCopy, newOffsets), file.includesHidden)
-			}
-		}
-		return writer.Flush()
-	})
-}
-
-// formatSavedOffsets adds the group's newOffsets if the file could not be listed, or its copy may be that of a saved file.
-// The other files below a directory have their copy instead.
-func formatSavedOffsets(file importFile, hasUncertainCopy bool, newOffsets []client.OffsetRange) string {
-	if file.err == nil && !hasUncertainCopy {
-		if newOffsets = nil; file.directory != "" {
-			return ""
-		}
-	}
-	var texts []string
-	for _, offsets := range slices.Concat(file.savedOffsets, newOffsets) {
-		texts = append(texts, fmt.Sprintf(offsetRangeFormat, offsets.First, offsets.Last))
-	}
-	return strings.Join(texts, " ")
-}
-
-// markOutdated makes the file at path, if there is one, unusable as a manifest, and keeps its rows.
-func markOutdated(path string) error {
-	content, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	text, err := decodeManifest(bytes.NewReader(content))
-	if err != nil {
-		return err
-	}
-	if text != string(content) {
-		text = "\ufeff" + text // Spreadsheets need the byte order mark to recognize UTF-8.
-	}
-	return localfile.WriteDurably(path, func(output io.Writer) error {
-		_, err := io.WriteString(output, strings.TrimSuffix(text, "\n")+"\n"+outdatedMarker)
-		return err
-	})
-}
-
-// quoteField also quotes trailing spaces, which csv.Writer does not.
-func quoteField(text string) string {
-	if strings.ContainsAny(text, "\",\r\n") || text != strings.TrimSpace(text) {
-		return `"` + strings.ReplaceAll(text, `"`, `""`) + `"`
-	}
-	return text
-}
-
-func formatOptional[T any](value *T) string {
-	if value == nil {
-		return ""
-	}
-	return fmt.Sprint(*value)
 }

@@ -16,6 +16,8 @@ const (
 // globalOptions holds the flags that several commands share. Every command has
 // --json; addClientFlags adds the others.
 type globalOptions struct {
+	// args is the command line, without the program.
+	args          []string
 	json          bool
 	addresses     []string
 	clusterID     uint64

@@ -30,7 +30,7 @@ func Main(args []string) int {
 }
 
 func newRootCommand(args ...string) *cobra.Command {
-	options := &globalOptions{}
+	options := &globalOptions{args: args}
 	root := &cobra.Command{
 		Use:   "sidelog",
 		Short: "A replicated log that stores large records as side files",

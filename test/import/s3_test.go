@@ -1,4 +1,4 @@
-package main
+package importtest
 
 import (
 	"fmt"
@@ -13,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/testing/clitest"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
@@ -51,12 +52,12 @@ func startObjectServer(t *testing.T) objectServer {
 	endpoint := "http://" + addresses[0]
 	server := objectServer{t: t, environment: buildS3Environment(endpoint)}
 	command.Dir, command.Env = directory, append([]string{"HOME=" + directory, "TMPDIR=" + directory}, server.environment...)
-	shell{t: t}.startProcess(command)
+	clitest.Shell{T: t}.StartProcess(command)
 	server.client = s3.New(s3.Options{
 		BaseEndpoint: &endpoint, Region: "us-east-1", UsePathStyle: true, RetryMaxAttempts: 1,
 		Credentials: credentials.NewStaticCredentialsProvider(testAccessKey, testSecretKey, ""),
 	})
-	waitUntil(t, "SeaweedFS creates a bucket", func() bool {
+	clitest.WaitUntil(t, "SeaweedFS creates a bucket", func() bool {
 		_, err := server.client.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: new(testBucket)})
 		return err == nil
 	})
@@ -64,7 +65,7 @@ func startObjectServer(t *testing.T) objectServer {
 }
 
 func (s objectServer) putObject(key, data string) {
-	waitUntil(s.t, "SeaweedFS stores "+key, func() bool {
+	clitest.WaitUntil(s.t, "SeaweedFS stores "+key, func() bool {
 		_, err := s.client.PutObject(s.t.Context(), &s3.PutObjectInput{Bucket: new(testBucket), Key: &key, Body: strings.NewReader(data)})
 		return err == nil
 	})
@@ -73,38 +74,38 @@ func (s objectServer) putObject(key, data string) {
 func TestImportFromS3(t *testing.T) {
 	t.Parallel()
 	server := startObjectServer(t)
-	sh, _ := startCluster(t, devcluster.Config{})
-	sh.environment = server.environment
-	runImportTests(t, sh, map[string]func(importFixture){"Objects": func(f importFixture) {
+	sh, _ := clitest.StartCluster(t, devcluster.Config{})
+	sh.Environment = server.environment
+	runTests(t, sh, map[string]func(fixture){"Objects": func(f fixture) {
 		server, root := server, "s3://"+testBucket+"/"+f.group+"/"
-		server.t = f.t
+		server.t = f.T
 		for key, letter := range map[string]string{"in/a é+%20?#": "A", "in/sub/b": "B", "in/.hidden": "H", "c": "C", "d": "D"} {
 			server.putObject(f.group+"/"+key, strings.Repeat(letter, f.sizeBytes))
 		}
 		for range 2 {
 			f.requireManifestImport("ABC", root+"in/", root+"c=C")
 		}
-		require.Regexp(f.t, `(?m)^1\t.*\tsub/b\tj$`, f.run("read", f.group, "--no-data"))
+		require.Regexp(f.T, `(?m)^1\t.*\tsub/b\tj$`, f.Run("read", f.group, "--no-data"))
 		f.requireManifestRefusal(`has the SHA-256`, "ABC", root+"d=X")
 		f.requireManifestRefusal(`(?s)nothing was sent.*/e: .*does not exist`, "ABC", root+"d", root+"e")
 		server.putObject(f.group+"/in/sub/b", strings.Repeat("X", f.sizeBytes))
 		f.requireManifestRefusal(`sub/b.*has changed`, "ABC", root+"in/")
-		_, err := server.client.DeleteObject(f.t.Context(), &s3.DeleteObjectInput{Bucket: new(testBucket), Key: new(f.group + "/c")})
-		require.NoError(f.t, err)
+		_, err := server.client.DeleteObject(f.T.Context(), &s3.DeleteObjectInput{Bucket: new(testBucket), Key: new(f.group + "/c")})
+		require.NoError(f.T, err)
 		f.requireManifestImport("ABCD", root+"c=C", root+"d=D")
-		f.environment = append(f.environment[:len(f.environment):len(f.environment)], "AWS_SECRET_ACCESS_KEY=wrong")
+		f.Environment = append(f.Environment[:len(f.Environment):len(f.Environment)], "AWS_SECRET_ACCESS_KEY=wrong")
 		f.requireManifestRefusal(`403`, "ABCD", root+"d")
 	}})
 
 	// The rate keeps the second object's upload running for two seconds.
 	server.putObject("first", "A")
-	server.putObject("changing", generateData(1, sideloadedBytes))
-	importer, output := sh.start("import", "g", "--create", "--json", "--rate=512KiB", "s3://night/first", "s3://night/changing")
-	readLine(t, output)
+	server.putObject("changing", clitest.GenerateData(1, 1<<20+12345))
+	importer, output := sh.Start("import", "g", "--create", "--json", "--rate=512KiB", "s3://night/first", "s3://night/changing")
+	clitest.ReadLine(t, output)
 	require.NoError(t, importer.Signal(syscall.SIGSTOP))
-	server.putObject("changing", generateData(2, sideloadedBytes))
+	server.putObject("changing", clitest.GenerateData(2, 1<<20+12345))
 	require.NoError(t, importer.Signal(syscall.SIGCONT))
-	require.Regexp(t, `"state":"failed".*changed during the import`, readLine(t, output))
-	require.Error(t, waitForExit(t, importer))
-	require.Equal(t, "A\n", sh.run("read", "g"))
+	require.Regexp(t, `"state":"failed".*changed during the import`, clitest.ReadLine(t, output))
+	require.Error(t, clitest.WaitForExit(t, importer))
+	require.Equal(t, "A\n", sh.Run("read", "g"))
 }

@@ -1,4 +1,4 @@
-package main
+package importtest
 
 import (
 	"crypto/sha256"
@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/testing/clitest"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 )
@@ -53,7 +54,7 @@ func BenchmarkImportCommand(b *testing.B) {
 func writeBenchmarkManifest(b *testing.B, directory string) (path string, totalBytes int) {
 	random, text := rand.New(rand.NewPCG(1, 1)), "group,path,sha256,id\n"
 	for fileIndex := range 64 {
-		data := []byte(generateData(byte(fileIndex), 8<<20+random.IntN(56<<20)))
+		data := []byte(clitest.GenerateData(byte(fileIndex), 8<<20+random.IntN(56<<20)))
 		require.NoError(b, os.WriteFile(filepath.Join(directory, fmt.Sprint(fileIndex)), data, 0o600))
 		digest := sha256.Sum256(data)
 		for listingIndex := range 10 {

@@ -1,0 +1,177 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/localpath"
+	"github.com/milvale/sidelog/internal/s3source"
+)
+
+// maxAdvisedPaths is how many files a printed command names singly with one flag. For more it names their directory.
+const maxAdvisedPaths = 50
+
+var plainWordPattern = regexp.MustCompile(`^[\w@%+:,./-][\w@%+=:,./-]*$`)
+
+// listResolutions returns the overrides that resolve conflict, which may be nil. The first takes the file
+// for the saved one, and the last for another file, as far as each is possible.
+func listResolutions(conflict *client.ImportConflict) (resolutions []override) {
+	switch {
+	case conflict == nil:
+		return nil
+	case conflict.AcceptsAssumeSaved:
+		resolutions = []override{{assumption: client.AssumeSaved}}
+	case conflict.AcceptsCorrection:
+		resolutions = []override{{isCorrection: true}}
+	case conflict.CorrectsOffset != nil:
+		resolutions = []override{{isCorrection: true, correctsOffset: conflict.CorrectsOffset}}
+	}
+	if conflict.AcceptsAssumeNew {
+		resolutions = append(resolutions, override{assumption: client.AssumeNew})
+	}
+	return resolutions
+}
+
+func listResolvingColumns(conflict *client.ImportConflict) (columns []string) {
+	for _, resolution := range listResolutions(conflict) {
+		columns = append(columns, resolution.formatColumn())
+	}
+	return columns
+}
+
+// formatAdvice returns the commands that resolve all refusals among results at once, or "". args and flags are those of this command.
+func formatAdvice(files []importFile, results []client.ImportResult, args []string, flags *pflag.FlagSet) string {
+	var sameFiles, otherFiles []importFile
+	isMoved := map[string]bool{}
+	for index, result := range results {
+		if resolutions := listResolutions(result.Conflict); len(resolutions) > 0 {
+			entry := importEntry{path: files[index].path, override: resolutions[0]}
+			sameFiles = append(sameFiles, importFile{importEntry: entry})
+			entry.override = resolutions[len(resolutions)-1]
+			otherFiles = append(otherFiles, importFile{importEntry: entry})
+			isMoved[files[index].directory] = isMoved[files[index].directory] || result.Conflict.AcceptsAssumeSaved
+		}
+	}
+	if len(sameFiles) == 0 {
+		return ""
+	}
+	// An empty file is never ambiguous by its bytes, and would be saved again beside the rest of its moved directory.
+	for index, file := range files {
+		if isMoved[file.directory] && file.directory != "" && file.listedBytes == 0 && results[index].IsBlocked {
+			sameFiles = append(sameFiles, importFile{importEntry: importEntry{path: file.path, override: override{assumption: client.AssumeSaved}}})
+		}
+	}
+	const (
+		sameAdvice  = "If the refused files are the saved ones, this command skips those that are unchanged and saves the others as new versions:\n  "
+		otherAdvice = "If the ambiguous files are other files than the saved ones, this command saves them, and any changed file as a new version:\n  "
+	)
+	sameCommand, otherCommand := formatCommand(args, flags, sameFiles), formatCommand(args, flags, otherFiles)
+	switch {
+	case sameCommand != otherCommand:
+		return sameAdvice + sameCommand + "\n" + otherAdvice + otherCommand
+	case slices.ContainsFunc(sameFiles, func(file importFile) bool { return file.assumption == client.AssumeNew }):
+		return otherAdvice + otherCommand
+	}
+	return sameAdvice + sameCommand
+}
+
+// formatCommand returns the command line args with a flag for the override of each of files, and without the flags that those contradict.
+func formatCommand(args []string, commandFlags *pflag.FlagSet, files []importFile) string {
+	addedFlags, overriddenFiles := listOverrideFlags(files)
+	var keptFlags []string
+	index, flags := newPathIndex(overriddenFiles), pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.SetOutput(io.Discard)
+	flags.AddFlagSet(commandFlags)
+	_ = flags.ParseAll(args, func(flag *pflag.Flag, value string) error { // The command has parsed them.
+		isReplaced := func(match pathMatch) bool {
+			return match.depth == 0 && overriddenFiles[match.fileIndex].isCorrection == (flag.Name == "correct")
+		}
+		path := value
+		if parts := correctionPattern.FindStringSubmatch(value); parts != nil && flag.Name == "correct" {
+			path = parts[1]
+		}
+		switch {
+		case (flag.Name == "correct" || strings.HasPrefix(flag.Name, "assume-")) && slices.ContainsFunc(index.findFiles(path), isReplaced):
+		case value == flag.NoOptDefVal && value != "":
+			keptFlags = append(keptFlags, "--"+flag.Name)
+		default:
+			keptFlags = append(keptFlags, "--"+flag.Name+"="+value)
+		}
+		return nil
+	})
+	positionals, rest := flags.Args(), []string(nil)
+	if dashIndex := flags.ArgsLenAtDash(); dashIndex >= 0 {
+		positionals, rest = positionals[:dashIndex], append([]string{"--"}, positionals[dashIndex:]...)
+	}
+	words := slices.Concat(os.Args[:1], positionals, keptFlags, addedFlags, rest)
+	for index, word := range words {
+		words[index] = quoteForShell(word)
+	}
+	return strings.Join(words, " ")
+}
+
+// listOverrideFlags returns the flags that give files their overrides, and the files or directories that they name.
+func listOverrideFlags(files []importFile) (flags []string, namedFiles []importFile) {
+	counts, directories := map[override]int{}, map[override]string{}
+	for _, file := range files {
+		path := file.path
+		if absolutePath, err := localpath.MakeAbsolute(path); err == nil && !s3source.IsURL(path) {
+			path = absolutePath
+		}
+		directory, _ := filepath.Split(path)
+		if counts[file.override]++; counts[file.override] > 1 {
+			directory = findCommonDirectory(directories[file.override], directory)
+		}
+		directories[file.override] = directory
+	}
+	// A directory's assumption also reaches the files that need the other one, so those are named singly.
+	if saved, other := (override{assumption: client.AssumeSaved}), (override{assumption: client.AssumeNew}); counts[saved] > 0 {
+		delete(directories, other)
+	}
+	isAdded := map[string]bool{}
+	for _, file := range files {
+		if counts[file.override] > maxAdvisedPaths {
+			file.path = cmp.Or(directories[file.override], file.path)
+		}
+		if flag := file.formatFlag(file.path); !isAdded[flag] {
+			isAdded[flag], flags, namedFiles = true, append(flags, flag), append(namedFiles, file)
+		}
+	}
+	return flags, namedFiles
+}
+
+// findCommonDirectory takes and returns paths that end with "/". The result is "" for a local directory and a URL.
+func findCommonDirectory(first, second string) string {
+	for !strings.HasPrefix(second, first) {
+		first, _ = filepath.Split(first[:len(first)-1])
+	}
+	return first
+}
+
+// quoteForShell returns word for a POSIX shell, with only characters that escapeText keeps.
+func quoteForShell(word string) string {
+	switch {
+	case plainWordPattern.MatchString(word):
+		return word
+	case escapeText(word) == word:
+		return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+	}
+	var quoted strings.Builder
+	for _, character := range []byte(word) {
+		if character < ' ' || character > '~' || character == '\'' || character == '\\' {
+			fmt.Fprintf(&quoted, `\%03o`, character)
+		} else {
+			quoted.WriteByte(character)
+		}
+	}
+	return "$'" + quoted.String() + "'"
+}
