@@ -24,7 +24,6 @@ func (c *Client) GetClusterStatusWithHistory(ctx context.Context) (*api.ClusterS
 }
 
 // GetOverview is GetClusterStatus with the operator's overview. It needs no quorum: MetaLeader is then empty.
-// A node of an earlier release fails with CODE_UPGRADE_REQUIRED.
 func (c *Client) GetOverview(ctx context.Context) (*api.ClusterStatus, error) {
 	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.GetOverview, &api.GetOverviewRequest{})
 }

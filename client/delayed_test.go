@@ -15,7 +15,6 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // requestRecorder keeps the attempts of one method, as a slow link or a cut-off node does.
@@ -156,15 +155,6 @@ func TestDelayedDeletionUndoesNoLaterCreation(t *testing.T) {
 	group := f.createGroup()
 	require.NoError(t, f.delayDeletion(group))
 	require.NoError(t, group.Delete(f.ctx, false))
-}
-
-func TestDelayedDeletionAtVersion3(t *testing.T) {
-	f := newFixture(t, devtest.StartVersion3Cluster(t))
-	violation := f.delayDeletion(f.createGroup())
-	if violation != nil {
-		require.Equal(t, api.Code_CODE_GROUP_NOT_FOUND, api.GetCode(violation), violation)
-	}
-	knownbug.ExpectFailure(t, "Before cluster version 4, a timed-out deletion can undo a later creation", violation)
 }
 
 func TestDelayedMoveUndoesNoLaterMove(t *testing.T) {

@@ -98,8 +98,7 @@ func (g *Group) requestPage(ctx context.Context, router router, request *api.Rea
 }
 
 // FindOffset finds the first retained record whose time is at least start, rounded down to a
-// millisecond. Pass the response's Offset to Read, Tail or Subscription.Add. It fails
-// with CODE_UPGRADE_REQUIRED on a node of an earlier release.
+// millisecond. Pass the response's Offset to Read, Tail or Subscription.Add.
 func (g *Group) FindOffset(ctx context.Context, start time.Time, options ReadOptions) (*api.FindOffsetResponse, error) {
 	router, err := g.newReadRouter(options)
 	if err != nil {

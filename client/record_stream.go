@@ -9,14 +9,12 @@ import (
 // WithStream makes a batch the next part of the stream that key names: a
 // sequence of any length that is appended once and in order. The batch fails
 // with CODE_KEY_CONFLICT unless it continues the stream at its end or repeats its
-// last batch. Use it only after LookupStream has succeeded, because a node of
-// cluster version 1 ignores position.
+// last batch.
 func WithStream(key string, position *api.StreamPosition) AppendOption {
 	return func(s *appendSettings) { s.key, s.stream = key, position }
 }
 
-// LookupStream returns the end of a stream, and a page of its runs. It fails with
-// CODE_UPGRADE_REQUIRED below cluster version 2.
+// LookupStream returns the end of a stream, and a page of its runs.
 func (g *Group) LookupStream(ctx context.Context, key string, fromRunIndex uint64) (*api.LookupStreamResponse, error) {
 	return callLog(ctx, g.client, g.newLeaderRouter(), controlConnection, api.LogClient.LookupStream,
 		&api.LookupStreamRequest{Group: g.name, GroupId: g.id, IdempotencyKey: key, FromRunIndex: fromRunIndex})

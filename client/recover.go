@@ -8,7 +8,7 @@ import (
 
 // RecoverGroup replaces a group that has lost its majority for good with a group
 // of the same name and a new ID. It can lose acknowledged records. Handles of
-// the former group fail from then on. It needs cluster version 4.
+// the former group fail from then on.
 func (c *Client) RecoverGroup(ctx context.Context, request *api.RecoverGroupRequest) (*api.RecoverGroupResponse, error) {
 	if request.GetAcceptDataLoss() {
 		request = request.CloneVT()

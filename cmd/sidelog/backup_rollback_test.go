@@ -163,11 +163,14 @@ func TestBackupAfterARollbackAtVersion3(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := devtest.StartVersion3Cluster(t)
-			sh := shell{t: t, addresses: cluster.Addresses()}
+			binary := devtest.BuildRelease(t, devtest.ThirdRelease)
+			sh, cluster := startCluster(t, devcluster.Config{Binary: binary})
+			sh.binary = binary
 			directory := rollBackCluster(sh, cluster, "lost-1")
 			reuseID(sh)
 			sh.run("group", "create", "lost-2")
+			devtest.UpgradeStopped(t, cluster)
+			sh.binary = ""
 			_, stderr, err := sh.tryRun("backup", directory)
 			require.NoError(t, err, stderr)
 			for range 2 {

@@ -124,40 +124,25 @@ func TestUnreadableSegmentIsReadFromPeersAndFreed(t *testing.T) {
 	f.requireAllStoresKept()
 }
 
-// One node keeps the previous release, so cluster version 3 is not active and nothing can be repaired yet.
-func TestDamagedEntriesAreReadableDuringAnUpgrade(t *testing.T) {
+// Format 2 has no summaries, and its checkpoints lack the applied position.
+func TestDamagedEntriesOfFormat2AreRepairedAfterTheUpgrade(t *testing.T) {
 	const catalogMarker = "zone-in-the-catalog"
 	f := newDamageFixture(t, devcluster.Config{Binary: devtest.BuildRelease(t, devtest.SecondRelease), ExtraArgs: []string{"--zone", catalogMarker}})
 	nodes := f.cluster.Nodes
-	for _, node := range nodes {
-		node.Command[0] = devtest.GetBinary(t)
-	}
 	time.Sleep(11 * time.Second) // Each replica saves its applied index once in 10 s.
-	// An entry can hold the marker several times, and format 2 replays at most one altered byte in
-	// each. Unlike the previous release, this one stops with a checkpoint and so replays nothing.
-	f.restartWithFlippedBits(nodes[0])
+	devtest.UpgradeStopped(t, f.cluster)
+	// An entry can hold the marker several times, and a replay corrects at most one byte of each. This release stops with a checkpoint.
 	f.restartWithFlippedBits(nodes[0], catalogMarker)
-	f.restartWithFlippedBits(nodes[1])
-	require.NoError(t, nodes[2].Stop())
 	for _, group := range f.groups {
-		for _, node := range nodes[:2] {
-			waitUntil(t, "the replica has applied its records", func() bool {
-				return fetchText(t, node, "/v1/groups/"+group+"/records/2?consistency=follower") == "after"
-			})
-		}
 		f.flipBit(nodes[0], makeMarker(group))
 	}
 	f.flipBit(nodes[1], "before")
 	for _, group := range f.groups {
 		f.requireRecords(group)
 		f.requireRecords(group, "--consistency", "follower")
-		require.Equal(t, makeMarker(group), fetchText(t, nodes[0], "/v1/groups/"+group+"/records/1?consistency=follower"))
 		_, followed := f.start("read", group, "--follow")
 		require.Equal(t, []string{"before", makeMarker(group)}, []string{readLine(t, followed), readLine(t, followed)})
 	}
-	f.waitForStatusText("DAMAGED "+nodes[0].Address, "DAMAGED "+nodes[1].Address+": 3 entries", "has damaged side files, entries or tables")
-	waitForMetric(t, nodes[1], "damaged_entries 3")
-	require.NoError(t, nodes[2].Restart(t.Context()))
-	f.waitForReplication(3)
+	f.waitForVerify()
 	f.requireAllStoresKept()
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -123,12 +122,4 @@ func TestReadStartsAtATime(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "c\n", stdout)
 	require.Contains(t, stderr, "offsets below 2 were truncated")
-}
-
-func TestReadFromATimeFailsOnTheSecondRelease(t *testing.T) {
-	t.Parallel()
-	s, _ := startCluster(t, devcluster.Config{Binary: devtest.BuildRelease(t, devtest.SecondRelease)})
-	s.run("group", "create", "g")
-	s.withInput("a").run("append", "g")
-	s.requireFailure("upgrade every node", "read", "g", "--from-time", "0s")
 }

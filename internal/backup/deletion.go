@@ -42,8 +42,6 @@ func (r *saveRun) dropDeletedGroups(ctx context.Context) GroupErrors {
 			failures[name] = errors.New("it was deleted after the loss of its majority; restore it, or pass --accept-replaced to leave it out")
 		case r.hasDisplacedCopy(saved):
 			r.dropCopy(name, false)
-		case cluster.NextGroupId == 0:
-			failures[name] = errors.New("the meta leader runs an earlier release, which cannot tell its deletion from its loss; finish the upgrade, or pass --accept-replaced to leave it out")
 		case getMetaGeneration(saved) < cluster.MetaGeneration && loadIdentity(saved.Status) != nil && !listedIDs[groupID] && hasHeldGroup(cluster, saved.Status):
 			// The operator may have deleted an incomplete group in order to restore it.
 			r.dropCopy(name, false)

@@ -14,11 +14,8 @@ const identityPrefix = "identity/"
 // saveIdentity stores the identity from the last page of keys in its status. It replaces the
 // leader's address, which no restore reads, because release 9e0eb49 refuses a manifest with a new field.
 func saveIdentity(page *api.ListKeysResponse, catalogToken uint64) {
-	if page.IssuerToken == nil {
-		return
-	}
 	identity := &backuppb.LogIdentity{
-		IssuerToken: *page.IssuerToken, LastRecordTerm: page.LastRecordTerm, LeaderToken: findLeaderToken(page.LeaderHistory, page.Status.NextOffset),
+		IssuerToken: page.GetIssuerToken(), LastRecordTerm: page.LastRecordTerm, LeaderToken: findLeaderToken(page.LeaderHistory, page.Status.NextOffset),
 		SuspendedRetention: page.SuspendedRetention,
 	}
 	if identity.IssuerToken == 0 {
@@ -37,7 +34,7 @@ func findLeaderToken(history *api.LeaderHistory, nextOffset uint64) uint32 {
 	return history.Tokens[count-1]
 }
 
-// loadIdentity returns nil for a status that was saved by an earlier release or below cluster version 4.
+// loadIdentity returns nil for a status that was saved below cluster version 4.
 func loadIdentity(saved *api.GroupStatus) *backuppb.LogIdentity {
 	encoded, hasPrefix := strings.CutPrefix(saved.GetLeader(), identityPrefix)
 	identity := &backuppb.LogIdentity{}

@@ -19,7 +19,7 @@ func roundReplicaCount(voterCount int) int {
 }
 
 // getReplicaCount returns the catalog's count as of the opening of group. Only if
-// no catalog has answered, or one of an earlier release, it counts the voters of status.
+// no catalog has answered, it counts the voters of status.
 func getReplicaCount(group *client.Group, status *api.GroupStatus) int {
 	return roundReplicaCount(cmp.Or(int(group.GetRoute().ReplicaCount), len(status.Replicas)))
 }
@@ -36,7 +36,6 @@ func (s *groupSaver) findReplicaCount(status *api.GroupStatus) int {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.uncountedNames = append(s.uncountedNames, status.Group)
-	case catalogCount == 0: // An earlier release has answered.
 	case catalogCount == len(route.Replicas) && (voterCount == 3 || voterCount == 5): // If they differ, that catalog has missed a whole resize.
 	default:
 		return catalogCount

@@ -12,6 +12,9 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/storage/identity"
+	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
 	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
@@ -268,4 +271,60 @@ func TestRebuildWaitsAtAnEntryWithoutAnIntactCopyUntilItIsTruncated(t *testing.T
 		g.truncateBefore(2)
 		g.requireRecordsOnAll(2, records[2:]...)
 	})
+}
+
+var stallRepairWrites = faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationCreate}, PathPattern: "*.data", Stall: true}}}
+
+func TestLeaderWithAnUnrepairedEntryLetsAnotherFillANewMember(t *testing.T) {
+	runDamageTest(t, func(_ *testing.T, c *testCluster) {
+		g, records := c.createAppliedGroup(3)
+		c.nodes[0].damageEntries(records[1])
+		c.nodes[0].setFaults(stallRepairWrites)
+		g.replaceMember(c.nodes[2].replaceDisk(), c.nodes[2])
+		g.requireRecords(c.nodes[2], 0, records...)
+		c.nodes[0].setFaults(faultfs.Faults{})
+		c.nodes[0].waitForRepairs(1)
+	})
+}
+
+// The checkpoints of formats 1 and 2 lack the applied position.
+func TestReplicaWithoutItsAppliedTotalsAppendsOnlyAfterTheRepair(t *testing.T) {
+	runDamageTest(t, func(t *testing.T, c *testCluster) {
+		g, records := c.createAppliedGroup(2)
+		n := c.nodes[0]
+		n.damageEntries(records[1])
+		n.stop()
+		n.editStoredLogs(func(stored logstore.StoredReplica) {
+			stored.Checkpoint.Applied = nil
+			stored.Log.SaveCheckpoint(stored.Checkpoint)
+		})
+		n.faults = faultfs.New(n.baseFS, 1)
+		n.setFaults(stallRepairWrites)
+		n.open()
+		records = append(records, g.appendEntries(2, 3)...)
+		time.Sleep(time.Second)
+		status := n.GetStatus()
+		require.Equal(t, []uint64{1, 0, 1}, []uint64{status.DamagedEntryCount, status.RepairedEntryCount, status.HaltedReplicaCount})
+		require.NotZero(t, g.getSummary(n).LeaderStoreId, "the replica refuses the new entry, but follows its leader")
+		n.setFaults(faultfs.Faults{})
+		n.waitForRepairs(1)
+		g.requireRecordsOnAll(0, records...)
+	})
+}
+
+// editStoredLogs commits the changes of edit to each log of a stopped node.
+func (n *testNode) editStoredLogs(edit func(logstore.StoredReplica)) {
+	t := n.cluster.t
+	files, err := sidestore.Open(sidestore.Config{FS: n.baseFS, Directory: n.options.Directory})
+	require.NoError(t, err)
+	defer files.Close()
+	store, err := logstore.Open(logstore.Config{FS: n.baseFS, Directory: n.options.Directory, Files: files, BootID: identity.NewRandomID(), Logger: n.options.Logger})
+	require.NoError(t, err)
+	defer store.Close()
+	contents, err := store.Recover()
+	require.NoError(t, err)
+	for _, stored := range contents.Replicas {
+		edit(stored)
+		require.NoError(t, store.Commit(stored.Log.TakeWrite()))
+	}
 }

@@ -138,12 +138,7 @@ func (s *settings) fetchDefaultRetention(ctx context.Context) *api.Retention {
 	return nil
 }
 
-// SetDefaultRetention sets the retention of the groups that have none of their own. It applies once it is confirmed.
-func (s *settings) SetDefaultRetention(retention *api.Retention) error {
-	return s.ConfirmDefaultRetention(retention, time.Time{})
-}
-
-// ConfirmDefaultRetention is SetDefaultRetention for a default that a quorum of the meta group confirmed after requestTime.
+// ConfirmDefaultRetention sets the retention of the groups that have none of their own. A quorum of the meta group confirmed it after requestTime.
 func (s *settings) ConfirmDefaultRetention(retention *api.Retention, requestTime time.Time) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

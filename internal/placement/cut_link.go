@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
@@ -35,7 +36,9 @@ func (r *reporter) needsRelayToLeader(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	err := r.relayToLeader(ctx, api.Refusedf(api.Code_CODE_NOT_LEADER, "no relay"), func(ctx context.Context, channel *grpc.ClientConn) error {
-		return r.confirmLeader(ctx, channel, relayValue)
+		ctx = metadata.AppendToOutgoingContext(api.WithClusterID(ctx, r.node.ClusterID()), forwardedKey, relayValue)
+		_, err := api.NewClusterClient(channel).ResolveGroups(ctx, &api.ResolveGroupsRequest{})
+		return err
 	})
 	return err == nil && r.locator.getOutage() >= cutLinkTimeout
 }

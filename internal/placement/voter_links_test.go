@@ -2,7 +2,6 @@ package placement
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -21,7 +20,6 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -30,9 +28,8 @@ type mockVoters struct {
 	metapb.UnimplementedPeerServer
 	voterCount uint64
 	// cutLinks holds pairs of source and target. They work again after outage, unless that is 0.
-	cutLinks [][2]uint64
-	outage   time.Duration
-	// release3IDs holds the stores that do not implement CountReachableStores.
+	cutLinks    [][2]uint64
+	outage      time.Duration
 	release3IDs []uint64
 	config      *pb.Descriptor
 	startTime   time.Time
@@ -44,9 +41,6 @@ func (m *mockVoters) ListReplicas(_ context.Context, request *metapb.ListReplica
 }
 
 func (m *mockVoters) CountReachableStores(ctx context.Context, request *metapb.CountReachableStoresRequest) (*metapb.CountReachableStoresResponse, error) {
-	if slices.Contains(m.release3IDs, request.Recipient.StoreId) {
-		return m.UnimplementedPeerServer.CountReachableStores(ctx, request)
-	}
 	reachedIDs := slices.DeleteFunc(request.StoreIds, func(storeID uint64) bool {
 		return slices.Contains(m.cutLinks, [2]uint64{request.Recipient.StoreId, storeID}) && (m.outage == 0 || time.Since(m.startTime) < m.outage)
 	})
@@ -100,16 +94,14 @@ func TestSafeToStopNeedsAConnectedMajority(t *testing.T) {
 		// expectedCause is empty if the node is safe to stop.
 		expectedCause string
 	}{
-		"no cut link":                  {&mockVoters{voterCount: 3}, ""},
-		"cut link":                     {&mockVoters{voterCount: 3, cutLinks: links{{2, 3}, {3, 2}}}, "node2 cannot reach node3"},
-		"one direction":                {&mockVoters{voterCount: 3, cutLinks: links{{3, 2}}}, "node3 cannot reach node2"},
-		"short outage":                 {&mockVoters{voterCount: 3, cutLinks: links{{2, 3}}, outage: 3 * time.Second}, ""},
-		"link to the stopped node":     {&mockVoters{voterCount: 3, cutLinks: links{{2, 1}}}, ""},
-		"one isolated voter of five":   {&mockVoters{voterCount: 5, cutLinks: links{{2, 3}, {2, 4}, {2, 5}}}, ""},
-		"two pairs of five":            {&mockVoters{voterCount: 5, cutLinks: links{{2, 4}, {2, 5}, {3, 4}, {3, 5}}}, "node2 cannot reach node4"},
-		"star of five":                 {&mockVoters{voterCount: 5, cutLinks: links{{3, 4}, {3, 5}, {4, 5}}}, "node3 cannot reach node4"},
-		"previous release":             {&mockVoters{voterCount: 3, release3IDs: []uint64{2, 3}}, ""},
-		"cut link to previous release": {&mockVoters{voterCount: 3, cutLinks: links{{2, 3}, {3, 2}}, release3IDs: []uint64{2}}, "node3 cannot reach node2"},
+		"no cut link":                {&mockVoters{voterCount: 3}, ""},
+		"cut link":                   {&mockVoters{voterCount: 3, cutLinks: links{{2, 3}, {3, 2}}}, "node2 cannot reach node3"},
+		"one direction":              {&mockVoters{voterCount: 3, cutLinks: links{{3, 2}}}, "node3 cannot reach node2"},
+		"short outage":               {&mockVoters{voterCount: 3, cutLinks: links{{2, 3}}, outage: 3 * time.Second}, ""},
+		"link to the stopped node":   {&mockVoters{voterCount: 3, cutLinks: links{{2, 1}}}, ""},
+		"one isolated voter of five": {&mockVoters{voterCount: 5, cutLinks: links{{2, 3}, {2, 4}, {2, 5}}}, ""},
+		"two pairs of five":          {&mockVoters{voterCount: 5, cutLinks: links{{2, 4}, {2, 5}, {3, 4}, {3, 5}}}, "node2 cannot reach node4"},
+		"star of five":               {&mockVoters{voterCount: 5, cutLinks: links{{3, 4}, {3, 5}, {4, 5}}}, "node3 cannot reach node4"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			response := c.voters.checkLeaderIsSafeToStop(t)
@@ -129,7 +121,7 @@ func (p *slowPeer) Probe(ctx context.Context, _ *metapb.ProbeRequest) (*metapb.I
 	if !wakeup.Sleep(ctx, 300*time.Millisecond) {
 		p.interruptedCount.Add(1)
 	}
-	return &metapb.Identity{StoreId: 2, Address: "node2"}, nil
+	return &metapb.Identity{StoreId: 2, Address: "node2", SupportedVersion: pb.MaxClusterVersion}, nil
 }
 
 // A probe that times out closes its connection if the name has another IP address, so each retry would time out too.
@@ -150,21 +142,6 @@ func TestProbeTimeoutOfALinkExcludesTheHandshakes(t *testing.T) {
 				}
 			}
 			require.Zero(t, peer.interruptedCount.Load(), "dialDuration=%v", dialDuration)
-		})
-	}
-}
-
-func TestSafeToStopSeesACutLinkFromANodeOfThePreviousRelease(t *testing.T) {
-	for name, voters := range map[string]*mockVoters{
-		"to the previous release": {voterCount: 3, cutLinks: [][2]uint64{{2, 3}, {3, 2}}, release3IDs: []uint64{2, 3}},
-		"to an upgraded node":     {voterCount: 3, cutLinks: [][2]uint64{{2, 3}}, release3IDs: []uint64{2}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			var violation error
-			if voters.checkLeaderIsSafeToStop(t).Safe {
-				violation = errors.New("node1 is safe to stop, although node2 cannot reach node3")
-			}
-			knownbug.ExpectFailure(t, "`safe-to-stop` misses that a node of release 9e0eb49 cannot connect to another", violation)
 		})
 	}
 }

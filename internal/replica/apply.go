@@ -33,7 +33,8 @@ func (r *replica) takeCheckpoint() *pb.Checkpoint {
 	r.checkpointed = r.applied
 	r.producers.updateResultCount(r.state)
 	checkpoint := &pb.Checkpoint{AppliedIndex: r.applied.Index, State: r.state, Descriptors: r.descriptors, LatestGroup: r.latestDescriptor}
-	if r.hasCheckpointedTotals = r.canCheckpointTotals(); r.hasCheckpointedTotals {
+	// With the applied position, a start does not depend on the applied entry, which may have no intact copy.
+	if r.hasCheckpointedTotals = !r.damage.lacksAppliedTotals; r.hasCheckpointedTotals {
 		checkpoint.Applied = r.applied.ToProto()
 	}
 	return checkpoint

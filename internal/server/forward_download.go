@@ -72,7 +72,7 @@ func (d *routedDownload) convertDamage(err error) error {
 }
 
 // allowFollowers requires that the record is committed, so that every replica's copy is the same.
-// groupID is that of the record's source. It is 0 if that node runs an earlier release.
+// groupID is that of the record's source.
 func (d *routedDownload) allowFollowers(groupID uint64) {
 	d.request.MinOffset = d.request.Offset + 1
 	if groupID = cmp.Or(groupID, d.request.GroupId); groupID != 0 {

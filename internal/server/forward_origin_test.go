@@ -136,7 +136,7 @@ func TestForwardingKeepsTheCaller(t *testing.T) {
 
 func TestForwardingBetweenReleasesWidensNoRole(t *testing.T) {
 	t.Parallel()
-	c, certDirectory := startSecuredForwardingCluster(t, devtest.BuildRelease(t, devtest.SecondRelease))
+	c, certDirectory := startSecuredForwardingCluster(t, devtest.BuildRelease(t, devtest.FourthRelease))
 	writer := newTLSCaller(t, certDirectory, "g-writer")
 	upgradeNode := func(node *devcluster.Node) {
 		require.NoError(t, node.Stop())
@@ -148,7 +148,7 @@ func TestForwardingBetweenReleasesWidensNoRole(t *testing.T) {
 	requireRolesApply(t, newTLSCaller(t, certDirectory, "writer"), writer, c.outsider)
 	require.Equal(t, 1, countAuditLines(t, c.outsider, `operation=Execute caller=g-writer .*delete_cursor.* result=ok`))
 
-	// An old node relays a chunked append under its own certificate, and must not pass on a caller that the client names.
+	// A node of the previous release must not pass on a caller that the client names.
 	c.findRoles()
 	for _, node := range c.Nodes {
 		if node != c.leader && node != c.outsider {

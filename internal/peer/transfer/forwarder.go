@@ -124,9 +124,7 @@ func (w *forwarder) readUntilSynced(conn net.Conn) (*pb.BulkMessage, error) {
 		if err != nil || reply.Kind == pb.BulkMessage_KIND_SYNCED {
 			return reply, err
 		}
-		// An earlier release does not report its bytes.
-		if bytesPerSecond := float64(reply.SizeBytes) / progressInterval.Seconds(); reply.SizeBytes == 0 ||
-			slowRateFactor*bytesPerSecond >= w.fanout.service.writeRate.getPeakBytesPerSecond() {
+		if bytesPerSecond := float64(reply.SizeBytes) / progressInterval.Seconds(); slowRateFactor*bytesPerSecond >= w.fanout.service.writeRate.getPeakBytesPerSecond() {
 			w.addLag(-maxLag)
 		}
 		if err := conn.SetWriteDeadline(time.Now().Add(peerTimeout)); err != nil {

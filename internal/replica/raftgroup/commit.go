@@ -44,7 +44,7 @@ func (g *Group) SendKeepalive(replicaID uint64) {
 }
 
 // receiveCommit handles a heartbeat, a keepalive or a commit announcement. It does not rely on the
-// sender's match index: the keepalives of wire version 1 can exceed it. A log that ends in the leader's
+// sender's match index. A log that ends in the leader's
 // term is a prefix of the leader's. Any other log learns the commit index from the leader's appends.
 func (g *Group) receiveCommit(e *Envelope) {
 	heartbeat := Envelope{Kind: KindHeartbeat, From: e.From, To: e.To, Term: e.Term, Context: e.Context}

@@ -4,7 +4,7 @@ package mutation
 var damageMutations = []mutation{
 	{
 		"read-from-peer", "node/peer_read.go",
-		[]edit{{"r.cluster.GetClusterVersion() >= pb.ClusterVersion3", "false"}},
+		[]edit{{"if len(entries) > 0 {\n\t\treturn entries, nil", "if false {\n\t\treturn entries, nil"}},
 		test{"node", "TestReadDoesNotDependOnTheRepairWrite"},
 	},
 	{
@@ -35,12 +35,12 @@ var damageMutations = []mutation{
 	{
 		"append-after-damage", "replica/gate.go",
 		[]edit{{"m.Entries[:r.prepareAppend(m)]", "m.Entries"}},
-		test{"node", "TestDamageStaysLocalBeforeClusterVersion3"},
+		test{"node", "TestReplicaWithoutItsAppliedTotalsAppendsOnlyAfterTheRepair"},
 	},
 	{
 		"damaged-leader-transfer", "replica/catchup.go",
 		[]edit{{"r.transferLeader(f)", ""}},
-		test{"node", "TestDamageStaysLocalBeforeClusterVersion3"},
+		test{"node", "TestLeaderWithAnUnrepairedEntryLetsAnotherFillANewMember"},
 	},
 	{
 		"stored-commit", "replica/damage.go",

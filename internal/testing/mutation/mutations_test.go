@@ -102,7 +102,7 @@ var mutations = []mutation{
 	},
 	{
 		"streamed-snapshot", "replica/snapshot.go",
-		[]edit{{">= pb.ClusterVersion2", "> pb.MaxClusterVersion"}},
+		[]edit{{"r.state.SizeVT() > maxInlineStateBytes", "false"}},
 		test{"testing/simulation", "TestLargeProducerTableIsStreamed"},
 	},
 	{
@@ -141,9 +141,9 @@ var mutations = []mutation{
 		test{"testing/simulation", "TestOldCopyAsksTheVotersOfALaterConfiguration"},
 	},
 	{
-		"uncertain-end-bound", "replica/confirmation.go",
-		[]edit{{"s.Store.HasUncertainEnd() &&", "false &&"}},
-		test{"node", "TestAlteredLastFrameOfAnEarlierReleaseLosesNoAcknowledgedRecord"},
+		"migration-after-a-crash", "storage/identity/migrate.go",
+		[]edit{{"!store.WasClosedCleanly()", "false"}},
+		test{"node", "TestLostLastFrameOfFormat3LosesNoAcknowledgedRecord"},
 	},
 	{
 		"possible-image", "storage/identity/start.go",

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devcluster"
 )
 
@@ -34,23 +33,12 @@ func BuildRelease(t testing.TB, commit string) string {
 	return binary
 }
 
-// StartVersion3Cluster returns three nodes of this release at cluster version 3.
-// A stopped fourth node of ThirdRelease, which is not in Nodes, keeps the version from rising.
-func StartVersion3Cluster(t testing.TB) *devcluster.Cluster {
+// UpgradeStopped stops every node cleanly, and then starts them with this release.
+func UpgradeStopped(t testing.TB, cluster *devcluster.Cluster) {
 	t.Helper()
-	cluster := StartCluster(t, devcluster.Config{Binary: BuildRelease(t, ThirdRelease), NodeCount: 3})
-	stopped, err := cluster.AddNode(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, stopped.Stop())
-	allNodes := cluster.Nodes
-	t.Cleanup(func() { cluster.Nodes = allNodes }) // The cleanup of StartCluster covers the stopped node too.
-	cluster.Nodes = allNodes[:3:3]
 	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Stop())
 		node.Command[0] = GetBinary(t)
-		require.NoError(t, node.Restart(t.Context()))
 	}
-	status, err := NewClient(t, client.Config{Addresses: cluster.Addresses()}).GetClusterStatus(t.Context())
-	require.NoError(t, err)
-	require.EqualValues(t, 3, status.ClusterVersion)
-	return cluster
+	StartNodes(t, cluster.Nodes...)
 }

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+)
+
+// clusterSummary is part of the output of `status --json`.
+type clusterSummary struct {
+	ClusterVersion uint32 `json:"cluster_version"`
+	Nodes          []struct{ Live bool }
+}
+
+// runBinary is run with the command of another release.
+func (s shell) runBinary(binary string, args ...string) string {
+	command := s.newCommand(args...)
+	command.Path = binary
+	output, err := command.CombinedOutput()
+	require.NoError(s.t, err, "released sidelog %q: %s", args, output)
+	return string(output)
+}
+
+func (s shell) waitForMaxClusterVersion() {
+	waitUntil(s.t, "the cluster version rises", func() bool { return runJSON[clusterSummary](s, "status").ClusterVersion == pb.MaxClusterVersion })
+}
+
+// waitForSupportedVersions waits until each node is at the highest cluster version of its binary.
+// A node of an earlier release can be ready at version 1, and learn the active version with a later report.
+func (s shell) waitForSupportedVersions() {
+	s.t.Helper()
+	for _, address := range s.addresses {
+		stub := api.NewClusterClient(devtest.Dial(s.t, address))
+		waitUntil(s.t, address+" is at its supported cluster version", func() bool {
+			status, err := stub.GetNodeStatus(s.t.Context(), &api.GetNodeStatusRequest{})
+			return err == nil && status.ClusterVersion == status.SupportedVersion
+		})
+	}
+}
