@@ -39,7 +39,7 @@ func TestResumingReplicaAppliesNoMembershipChangeAfterASnapshot(t *testing.T) {
 
 		base, descriptor := &pb.Position{Index: summary.LastIndex + 10, Term: summary.Term + 1, NextOffset: 3}, summary.Group.CloneVT()
 		sender.Learner, descriptor.Index, descriptor.Members = false, base.Index, []*pb.Member{own, sender}
-		snapshot, err := (&pb.Snapshot{Base: base, Group: descriptor, State: &pb.GroupState{Index: base.Index, FirstOffset: 3, NextOffset: 3}}).MarshalVT()
+		snapshot, err := (&pb.Snapshot{Base: base, Group: descriptor, State: &pb.GroupState{Index: base.Index, FirstOffset: 3, NextOffset: 3}, Streamed: true}).MarshalVT()
 		require.NoError(t, err)
 		receive := func(set *replica.Set, kind raftgroup.Kind) {
 			set.Receive(sender.StoreId, &replica.Envelope{GroupID: g.id, Kind: kind, From: sender.ReplicaId, To: own.ReplicaId, Term: base.Term, Snapshot: snapshot})

@@ -16,6 +16,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 func addUnknownField[M proto.Message](message M) M {
@@ -189,6 +190,27 @@ func TestFaultyEntriesOfEarlierReleasesApplyAlikeOnEveryReplica(t *testing.T) {
 	})
 }
 
+func TestKeysOfAReplicaThatCannotStartAreNotListed(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, victim := c.createGroup(), c.nodes[2]
+		victim.stop()
+		victim.editStoredLogs(func(stored logstore.StoredReplica) {
+			descriptor := stored.Checkpoint.Descriptors[0]
+			descriptor.Members = append(descriptor.Members, &pb.Member{ReplicaId: 1, StoreId: 1, Learner: true})
+			stored.Checkpoint.State.KeyCount = 1
+			stored.Log.SaveCheckpoint(stored.Checkpoint)
+		})
+		victim.start()
+		require.Contains(t, g.describeReplica(victim).HaltCause, "panic")
+		victim.workers.getWorker(g.id).post(task{run: func(set *replica.Set) {
+			var keyed replica.Listing[*replica.View]
+			assert.True(t, set.AddKeyedPage(&keyed))
+			assert.Empty(t, keyed.Items)
+		}})
+		time.Sleep(time.Second)
+	})
+}
+
 func TestReplicaThatCannotStartStopsNoOtherGroup(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, other, victim := c.createGroup(), c.createGroup(), c.nodes[2]
@@ -196,15 +218,10 @@ func TestReplicaThatCannotStartStopsNoOtherGroup(t *testing.T) {
 		descriptor := g.describeReplica(victim).Group.CloneVT()
 		descriptor.GroupId, g.id = 9, 9
 		descriptor.Members = append(descriptor.Members, &pb.Member{ReplicaId: 1, StoreId: 1, Learner: true})
-		data, err := (&pb.Snapshot{Base: &pb.Position{Index: 1, Term: 1}, Group: descriptor, State: &pb.GroupState{Index: 1, KeyCount: 1}}).MarshalVT()
+		data, err := (&pb.Snapshot{Base: &pb.Position{Index: 1, Term: 1}, Group: descriptor, State: &pb.GroupState{Index: 1}, Streamed: true}).MarshalVT()
 		require.NoError(t, err)
 		envelope := &replica.Envelope{GroupID: g.id, Kind: raftgroup.KindSnapshot, From: 1, To: 3, Term: 1, Snapshot: data}
-		victim.workers.getWorker(g.id).post(task{run: func(set *replica.Set) {
-			set.Receive(c.nodes[0].StoreID(), envelope)
-			var keyed replica.Listing[*replica.View]
-			assert.True(t, set.AddKeyedPage(&keyed))
-			assert.Empty(t, keyed.Items)
-		}})
+		victim.workers.getWorker(g.id).post(task{run: func(set *replica.Set) { set.Receive(c.nodes[0].StoreID(), envelope) }})
 		time.Sleep(90 * time.Second)
 		require.Contains(t, g.describeReplica(victim).HaltCause, "panic")
 		other.appendRecords([]byte("other"))

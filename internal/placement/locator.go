@@ -41,7 +41,8 @@ type leaderRoute struct {
 
 // locator remembers where the meta group is.
 type locator struct {
-	searches singleflight.Group
+	versionWarning sync.Once
+	searches       singleflight.Group
 
 	mu            sync.Mutex
 	route         *leaderRoute
@@ -201,6 +202,12 @@ func (s *Service) searchLeader(ctx context.Context) (leaderAddress string, unrea
 	for ; pendingCount > 0; pendingCount-- {
 		result := <-results
 		identity := result.identity
+		if identity != nil && identity.ClusterId == s.node.ClusterID() {
+			if err := checkPeerVersion(identity); err != nil {
+				s.locator.versionWarning.Do(func() { s.logger.Warn("a node of the cluster runs an earlier release", "error", err) })
+				identity = nil
+			}
+		}
 		if identity == nil {
 			unreachable = append(unreachable, result.address)
 		}

@@ -121,7 +121,7 @@ func (p *slowPeer) Probe(ctx context.Context, _ *metapb.ProbeRequest) (*metapb.I
 	if !wakeup.Sleep(ctx, 300*time.Millisecond) {
 		p.interruptedCount.Add(1)
 	}
-	return &metapb.Identity{StoreId: 2, Address: "node2", SupportedVersion: pb.MaxClusterVersion}, nil
+	return &metapb.Identity{StoreId: 2, Address: "node2"}, nil
 }
 
 // A probe that times out closes its connection if the name has another IP address, so each retry would time out too.

@@ -41,7 +41,9 @@ func TestClusterWithUnknownRetentionFieldsServesAfterTheUpgrade(t *testing.T) {
 		return slices.ContainsFunc(cluster.Nodes, func(node *devcluster.Node) bool { return !node.IsRunning() })
 	})
 
-	devtest.KillNodes(t, cluster.Nodes...)
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Kill())
+	}
 	devtest.UpgradeStopped(t, cluster)
 	sh.WithInput("second").Run("append", "events")
 	waitForClusterVersion(sh, pb.MaxClusterVersion)

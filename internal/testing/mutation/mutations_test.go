@@ -152,7 +152,7 @@ var mutations = []mutation{
 	},
 	{
 		"copy-confirmation", "replica/confirmation.go",
-		[]edit{{"missingCount == 0 || (", "true || ("}},
+		[]edit{{"if report.replicaID != member.ReplicaId {", "if false {"}},
 		test{"testing/simulation", "TestOldCopyDoesNotVoteBeforeEveryQuorumConfirmsIt"},
 	},
 	{
