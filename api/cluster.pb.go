@@ -281,7 +281,7 @@ type Routes struct {
 	NextPage string `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
 	// ResolveGroups and ListGroups only, if a meta leader answered: the value for the metadata key "sidelog-catalog-version".
 	CatalogVersion uint64 `protobuf:"varint,10,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	// With include_version_ages, from cluster version 4: element i is a lower bound of the age of version catalog_version - i.
+	// With include_version_ages: element i is a lower bound of the age of version catalog_version - i.
 	VersionAgesUs []uint64 `protobuf:"varint,11,rep,packed,name=version_ages_us,json=versionAgesUs,proto3" json:"version_ages_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1087,7 +1087,7 @@ type ClusterStatus struct {
 	UnknownGroupCount uint64 `protobuf:"varint,13,opt,name=unknown_group_count,json=unknownGroupCount,proto3" json:"unknown_group_count,omitempty"`
 	// Rises with each recovery of the meta group.
 	MetaGeneration uint64 `protobuf:"varint,14,opt,name=meta_generation,json=metaGeneration,proto3" json:"meta_generation,omitempty"`
-	// The catalog has issued neither this group ID nor a higher one. 0 if the meta leader runs an earlier release.
+	// The catalog has issued neither this group ID nor a higher one.
 	NextGroupId uint64 `protobuf:"varint,15,opt,name=next_group_id,json=nextGroupId,proto3" json:"next_group_id,omitempty"`
 	// Set on request.
 	GroupIdHistory *GroupIDHistory `protobuf:"bytes,30,opt,name=group_id_history,json=groupIdHistory,proto3" json:"group_id_history,omitempty"`
@@ -1480,7 +1480,7 @@ type NodeStatus struct {
 	SideFileCount      uint64                 `protobuf:"varint,11,opt,name=side_file_count,json=sideFileCount,proto3" json:"side_file_count,omitempty"`
 	DiskUsedBytes      uint64                 `protobuf:"varint,12,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
 	DiskAvailableBytes uint64                 `protobuf:"varint,13,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
-	// The part of disk_available_bytes that imports may not use. It is 0 before cluster version 4.
+	// The part of disk_available_bytes that imports may not use.
 	DiskReservedBytes uint64 `protobuf:"varint,122,opt,name=disk_reserved_bytes,json=diskReservedBytes,proto3" json:"disk_reserved_bytes,omitempty"`
 	// "ok", "large-imports-refused" (a recent payload did not fit), "imports-refused", "writes-refused" or "exhausted".
 	Space           string `protobuf:"bytes,14,opt,name=space,proto3" json:"space,omitempty"`
@@ -2662,7 +2662,7 @@ type RevokedCertificate struct {
 	Serial string `protobuf:"bytes,1,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Describes the certificate to operators.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Identifies the issuing CA, as in the audit log. Empty means every CA. It is dropped before cluster version 3.
+	// Identifies the issuing CA, as in the audit log. Empty means every CA. A revocation from before cluster version 3 has none.
 	Issuer        string `protobuf:"bytes,3,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

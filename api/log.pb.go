@@ -450,7 +450,6 @@ type ImportFile struct {
 	// Set if another file of the import has this name, so that other bytes under
 	// the name are no sign of a change.
 	SharesName bool `protobuf:"varint,5,opt,name=shares_name,json=sharesName,proto3" json:"shares_name,omitempty"`
-	// The fields below need cluster version 3.
 	// Saves other bytes of a job's file, if its latest record is at this offset.
 	CorrectsOffset *uint64 `protobuf:"varint,6,opt,name=corrects_offset,json=correctsOffset,proto3,oneof" json:"corrects_offset,omitempty"`
 	// The name identifies the file within its job and group, whatever its source.
@@ -2008,7 +2007,7 @@ type ImportQuery struct {
 	Metadata             []byte  `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	SnapshotCoversBefore *uint64 `protobuf:"varint,4,opt,name=snapshot_covers_before,json=snapshotCoversBefore,proto3,oneof" json:"snapshot_covers_before,omitempty"`
 	// Before the check, stores what lacks_id and lacks_location report for the record at this offset, if
-	// the check or its same_fingerprint finds that record with the file's bytes. It needs cluster version 4.
+	// the check or its same_fingerprint finds that record with the file's bytes.
 	AddIdAtOffset *uint64 `protobuf:"varint,5,opt,name=add_id_at_offset,json=addIdAtOffset,proto3,oneof" json:"add_id_at_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2086,7 +2085,7 @@ type CheckImportResponse struct {
 	// The leader's limit on one record.
 	MaxRecordBytes uint64       `protobuf:"varint,2,opt,name=max_record_bytes,json=maxRecordBytes,proto3" json:"max_record_bytes,omitempty"`
 	Status         *GroupStatus `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
-	// The active cluster version; 0 from a release before version 3.
+	// The active cluster version.
 	ClusterVersion uint32 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// The records that the lookups select, and the current record of each of their files. They are in
 	// no order, and may repeat. Once no lookup remains, they are complete below the first response's status.next_offset.
@@ -2522,7 +2521,7 @@ type ListKeysResponse struct {
 	OriginalGroupId uint64 `protobuf:"varint,3,opt,name=original_group_id,json=originalGroupId,proto3" json:"original_group_id,omitempty"`
 	// Set with status: the group's latest recoveries at cluster version 4, oldest first. Each replaced the result of the one before.
 	KeptLogs []*KeptLog `protobuf:"bytes,8,rep,name=kept_logs,json=keptLogs,proto3" json:"kept_logs,omitempty"`
-	// Set with status from cluster version 4: that of the group's GroupIDRange, or 0 for an earlier group.
+	// Set with status: that of the group's GroupIDRange, or 0 for a group from before cluster version 4.
 	IssuerToken *uint64 `protobuf:"fixed64,9,opt,name=issuer_token,json=issuerToken,proto3,oneof" json:"issuer_token,omitempty"`
 	// Set with issuer_token: the term of the last record's entry, or 0 if that record is truncated or unreadable.
 	LastRecordTerm uint64 `protobuf:"varint,10,opt,name=last_record_term,json=lastRecordTerm,proto3" json:"last_record_term,omitempty"`
@@ -2531,7 +2530,7 @@ type ListKeysResponse struct {
 	// Set with status if a recovery has suspended a retention that truncates or follows the default.
 	// status.retention is then the policy in effect, which truncates nothing.
 	SuspendedRetention *Retention `protobuf:"bytes,12,opt,name=suspended_retention,json=suspendedRetention,proto3" json:"suspended_retention,omitempty"`
-	// Set with status: its log_size_bytes, plus that of all truncated records. 0 from release 9e0eb49.
+	// Set with status: its log_size_bytes, plus that of all truncated records.
 	AppendedBytes uint64 `protobuf:"varint,13,opt,name=appended_bytes,json=appendedBytes,proto3" json:"appended_bytes,omitempty"`
 	// Set with status if the last record is readable and was appended at cluster version 1, where a restore keeps no times.
 	LastRecordFromVersion_1 bool `protobuf:"varint,14,opt,name=last_record_from_version_1,json=lastRecordFromVersion1,proto3" json:"last_record_from_version_1,omitempty"`
@@ -3620,8 +3619,8 @@ type CommandRequest struct {
 	// GroupStatus.setting_version, read once before the first attempt of a cursor or retention
 	// command. An attempt that is delayed or repeated then cannot undo a later command.
 	SettingVersion *uint64 `protobuf:"varint,30,opt,name=setting_version,json=settingVersion,proto3,oneof" json:"setting_version,omitempty"`
-	// The Restore.id of the restore that sends the command. If the first Restore step has it, the group
-	// refuses commands without it until the last step. That needs cluster version 4.
+	// The Restore.id of the restore that sends the command. From the first Restore step
+	// to the last, the group refuses commands without it.
 	RestoreId     []byte `protobuf:"bytes,20,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3895,7 +3894,7 @@ type RestoreStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Finished bool                   `protobuf:"varint,2,opt,name=finished,proto3" json:"finished,omitempty"`
-	// The group refuses commands without CommandRequest.restore_id. Never set with finished.
+	// Makes a leader of release a8ff57eb refuse commands without CommandRequest.restore_id, as later ones always do.
 	IsExclusive   bool `protobuf:"varint,3,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4174,7 +4173,7 @@ type Fence struct {
 	// Must exceed the current epoch. 0 means the current epoch plus one.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Optional random value. A retry with the token of the current epoch succeeds
-	// without raising it again, and from cluster version 4 on returns the same next_offset.
+	// without raising it again, and returns the same next_offset.
 	Token         uint64 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4500,7 +4499,7 @@ type GroupStatus struct {
 	Restore *RestoreStatus `protobuf:"bytes,22,opt,name=restore,proto3" json:"restore,omitempty"`
 	// A recovery may have lost a later retention or cursor, so retention truncates nothing until it is set again.
 	RetentionSuspended bool `protobuf:"varint,35,opt,name=retention_suspended,json=retentionSuspended,proto3" json:"retention_suspended,omitempty"`
-	// Rises with each change of a cursor or the retention, from a value that depends on group_id. Absent before cluster version 4.
+	// Rises with each change of a cursor or the retention, from a value that depends on group_id.
 	SettingVersion *uint64 `protobuf:"varint,30,opt,name=setting_version,json=settingVersion,proto3,oneof" json:"setting_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

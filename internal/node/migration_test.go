@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -337,5 +338,33 @@ func TestFixturesServeAndTruncateOnFullDisks(t *testing.T) {
 		events.executeCommand(&api.CommandRequest{Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{BeforeOffset: 5, Force: true}}})
 		require.EqualValues(t, 5, events.getFirstOffset())
 		c.requireCleanStop()
+	})
+}
+
+// Format 1 committed through Pebble's WAL, so a start can find far more in it than the ballast holds.
+func TestMigrationOfALargeWALOnAFullDisk(t *testing.T) {
+	skipLargeDataInRaceBuild(t)
+	runOnFixtures(t, fixturePaths[:1], func(t *testing.T, c *testCluster) {
+		const valueCount = 100
+		n := c.nodes[0]
+		logs := n.readStoredLogs()
+		db, err := pebble.Open(path.Join(n.options.Directory, logstore.DirectoryName), &pebble.Options{FS: n.baseFS, MemTableSize: 64 << 20})
+		require.NoError(t, err)
+		for seed := range byte(valueCount) {
+			require.NoError(t, db.Set(fmt.Append(nil, "vvalue", seed), generateData(seed, inlineRecordBytes), pebble.Sync))
+		}
+		require.NoError(t, db.Close())
+		require.Greater(t, n.measureWALBytes(), int64(valueCount*inlineRecordBytes))
+
+		n.startWithFreeBytes(0)
+		n.crashNode()
+		n.start()
+		for seed := range byte(valueCount) {
+			value, err := n.store.GetValue(fmt.Sprint("value", seed))
+			require.NoError(t, err)
+			require.True(t, slices.Equal(generateData(seed, inlineRecordBytes), value))
+		}
+		n.stop()
+		require.Equal(t, logs, n.readStoredLogs())
 	})
 }

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// PeerReport follows each ping reply from wire version 3 on.
+// PeerReport follows each ping reply.
 type PeerReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the sender cannot compare the receiver with another peer.

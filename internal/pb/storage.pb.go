@@ -40,7 +40,7 @@ const (
 	Problem_PROBLEM_HALTED  Problem = 9
 	// The member has every entry, and its store has no space for a payload. No leader reports it.
 	Problem_PROBLEM_NO_SPACE Problem = 10
-	// The member keeps up, and its store's side writes fail or stall. Needs cluster version 4.
+	// The member keeps up, and its store's side writes fail or stall.
 	Problem_PROBLEM_PAYLOADS_FAIL Problem = 11
 )
 
@@ -223,9 +223,9 @@ type Descriptor struct {
 	NextReplicaId uint64 `protobuf:"varint,4,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	// The log index at which this configuration took effect; 1 for a new group.
 	Index uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	// The learner that was a voter until MembershipChange.replaced_store_id named it, or 0. It needs cluster version 4.
+	// The learner that was a voter until MembershipChange.replaced_store_id named it, or 0.
 	DemotedStoreId uint64 `protobuf:"fixed64,10,opt,name=demoted_store_id,json=demotedStoreId,proto3" json:"demoted_store_id,omitempty"`
-	// The groups that recoveries have replaced to make this one, oldest first. It needs cluster version 4.
+	// The groups that recoveries have replaced to make this one, oldest first.
 	AncestorGroupIds []uint64 `protobuf:"varint,11,rep,packed,name=ancestor_group_ids,json=ancestorGroupIds,proto3" json:"ancestor_group_ids,omitempty"`
 	// That of the sidelog.v1.GroupIDRange with group_id, or 0 for a group from before cluster version 4.
 	IssuerToken   uint64 `protobuf:"fixed64,30,opt,name=issuer_token,json=issuerToken,proto3" json:"issuer_token,omitempty"`
@@ -477,14 +477,13 @@ type Batch struct {
 	// Set with key_hash: identifies the records' bytes.
 	Digest               []byte  `protobuf:"bytes,8,opt,name=digest,proto3" json:"digest,omitempty"`
 	SnapshotCoversBefore *uint64 `protobuf:"varint,9,opt,name=snapshot_covers_before,json=snapshotCoversBefore,proto3,oneof" json:"snapshot_covers_before,omitempty"`
-	// The fields below need cluster version 2.
-	JobId string `protobuf:"bytes,16,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	JobId                string  `protobuf:"bytes,16,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	// Set, and nonzero, with key_hash: identifies what digest does not cover.
 	MetadataHash uint64          `protobuf:"fixed64,17,opt,name=metadata_hash,json=metadataHash,proto3" json:"metadata_hash,omitempty"`
 	ImportFile   *api.ImportFile `protobuf:"bytes,18,opt,name=import_file,json=importFile,proto3" json:"import_file,omitempty"`
 	// The stream's last run, this batch included.
 	StreamRun *api.StreamRun `protobuf:"bytes,19,opt,name=stream_run,json=streamRun,proto3" json:"stream_run,omitempty"`
-	// The fields below need cluster version 4. frames lacks the first trimmed_count records, which are truncated.
+	// frames lacks the first trimmed_count records, which are truncated.
 	// record_count and inline_bytes still include them. A store sets both fields in its own copy of an entry.
 	TrimmedCount uint32 `protobuf:"varint,20,opt,name=trimmed_count,json=trimmedCount,proto3" json:"trimmed_count,omitempty"`
 	TrimmedBytes uint64 `protobuf:"varint,21,opt,name=trimmed_bytes,json=trimmedBytes,proto3" json:"trimmed_bytes,omitempty"`
@@ -1020,17 +1019,17 @@ type Command_Restore struct {
 }
 
 type Command_KeepProducerCount struct {
-	// Forgets all but this many of the most recent producers. It needs cluster version 2.
+	// Forgets all but this many of the most recent producers.
 	KeepProducerCount uint32 `protobuf:"varint,9,opt,name=keep_producer_count,json=keepProducerCount,proto3,oneof"`
 }
 
 type Command_MinDeletionVersion struct {
-	// Sets GroupState.min_deletion_version. It needs cluster version 4.
+	// Sets GroupState.min_deletion_version.
 	MinDeletionVersion uint64 `protobuf:"varint,10,opt,name=min_deletion_version,json=minDeletionVersion,proto3,oneof"`
 }
 
 type Command_AddImportId struct {
-	// Stores the ID of an imported file that was saved without one. It needs cluster version 4.
+	// Stores the ID of an imported file that was saved without one.
 	AddImportId *KeyRecords `protobuf:"bytes,11,opt,name=add_import_id,json=addImportId,proto3,oneof"`
 }
 
@@ -1580,18 +1579,18 @@ type GroupState struct {
 	// The imported files and the streams that started on each recent day, in order.
 	PinnedCounts []*DailyCount      `protobuf:"bytes,24,rep,name=pinned_counts,json=pinnedCounts,proto3" json:"pinned_counts,omitempty"`
 	Restore      *api.RestoreStatus `protobuf:"bytes,25,opt,name=restore,proto3" json:"restore,omitempty"`
-	// As in sidelog.v1.ListKeysResponse. It needs cluster version 3.
+	// As in sidelog.v1.ListKeysResponse.
 	OriginalGroupId uint64 `protobuf:"varint,32,opt,name=original_group_id,json=originalGroupId,proto3" json:"original_group_id,omitempty"`
-	// Ordered by version. It lacks the changes through forgotten_setting_version. Both need cluster version 4.
+	// Ordered by version. It lacks the changes through forgotten_setting_version.
 	SettingChanges          []*SettingChange `protobuf:"bytes,40,rep,name=setting_changes,json=settingChanges,proto3" json:"setting_changes,omitempty"`
 	ForgottenSettingVersion uint64           `protobuf:"varint,41,opt,name=forgotten_setting_version,json=forgottenSettingVersion,proto3" json:"forgotten_setting_version,omitempty"`
 	// Command.fence_offset of the last fence.
 	FenceOffset *uint64 `protobuf:"varint,42,opt,name=fence_offset,json=fenceOffset,proto3,oneof" json:"fence_offset,omitempty"`
-	// A deletion that began at a lower catalog version is refused. It needs cluster version 4.
+	// A deletion that began at a lower catalog version is refused.
 	MinDeletionVersion uint64 `protobuf:"varint,43,opt,name=min_deletion_version,json=minDeletionVersion,proto3" json:"min_deletion_version,omitempty"`
-	// As in sidelog.v1.ListKeysResponse. It needs cluster version 4.
+	// As in sidelog.v1.ListKeysResponse.
 	KeptLogs []*api.KeptLog `protobuf:"bytes,60,rep,name=kept_logs,json=keptLogs,proto3" json:"kept_logs,omitempty"`
-	// The last index that a recovery has copied, until a later entry sets the retention; otherwise 0. It needs cluster version 4.
+	// The last index that a recovery has copied, until a later entry sets the retention; otherwise 0.
 	// Meanwhile the retention truncates nothing, because a lost command may have replaced it, or set a cursor (I13).
 	RetentionSuspensionIndex uint64 `protobuf:"varint,70,opt,name=retention_suspension_index,json=retentionSuspensionIndex,proto3" json:"retention_suspension_index,omitempty"`
 	// Absent before the first Entry.leader_token.
@@ -2059,7 +2058,7 @@ type KeyRecord struct {
 	StreamRun  *api.StreamRun  `protobuf:"bytes,11,opt,name=stream_run,json=streamRun,proto3" json:"stream_run,omitempty"`
 	// Set in the records of the last location of an imported file, from cluster version 4 on.
 	ImportLocation *api.ImportLocation `protobuf:"bytes,12,opt,name=import_location,json=importLocation,proto3" json:"import_location,omitempty"`
-	// Identifies the producer and sequence of the append, or is 0. It needs cluster version 4, and is not in backups.
+	// Identifies the producer and sequence of the append, or is 0. It is not in backups.
 	AttemptHash   uint64 `protobuf:"fixed64,13,opt,name=attempt_hash,json=attemptHash,proto3" json:"attempt_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2171,17 +2170,16 @@ type Snapshot struct {
 	Base  *Position              `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
 	// The configuration as of base.index, never a later one.
 	Group *Descriptor `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
-	// As of base.index or later. A streamed snapshot omits a large one.
-	State *GroupState  `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	Keys  []*KeyRecord `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
-	// The receiver fetches the keys, and an omitted state, as SnapshotPieces. It needs cluster version 2.
+	// As of base.index or later. A large one is omitted.
+	State *GroupState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// Always set. The receiver fetches the keys, and an omitted state, as SnapshotPieces.
 	Streamed bool `protobuf:"varint,5,opt,name=streamed,proto3" json:"streamed,omitempty"`
 	// The sender's configuration, if that is later than group. Raft never sees it:
-	// its voters must confirm a copied store (I7). It needs cluster version 2.
+	// its voters must confirm a copied store (I7).
 	LatestGroup *Descriptor `protobuf:"bytes,6,opt,name=latest_group,json=latestGroup,proto3" json:"latest_group,omitempty"`
-	// The sender's first uncommitted entry, or 0. It tells a full receiver that a quorum needs it. It needs cluster version 4.
+	// The sender's first uncommitted entry, or 0. It tells a full receiver that a quorum needs it.
 	UncommittedIndex uint64 `protobuf:"varint,7,opt,name=uncommitted_index,json=uncommittedIndex,proto3" json:"uncommitted_index,omitempty"`
-	// The key_count of an omitted state. It tells a full receiver whether the keys fit. It needs cluster version 4.
+	// The key_count of an omitted state. It tells a full receiver whether the keys fit.
 	KeyCount      uint64 `protobuf:"varint,8,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2234,13 +2232,6 @@ func (x *Snapshot) GetGroup() *Descriptor {
 func (x *Snapshot) GetState() *GroupState {
 	if x != nil {
 		return x.State
-	}
-	return nil
-}
-
-func (x *Snapshot) GetKeys() []*KeyRecord {
-	if x != nil {
-		return x.Keys
 	}
 	return nil
 }
@@ -2714,7 +2705,7 @@ type ReplicaCheck struct {
 	Errors         []string `protobuf:"bytes,9,rep,name=errors,proto3" json:"errors,omitempty"`
 	// The entries that cannot be read, in ascending order. damaged_count includes them.
 	DamagedEntries []*EntryRange `protobuf:"bytes,10,rep,name=damaged_entries,json=damagedEntries,proto3" json:"damaged_entries,omitempty"`
-	// From format 4 on, log_checksum omits the truncated records of the first entry. This is then the
+	// log_checksum omits the truncated records of the first entry. This is then the
 	// replica's first offset, and otherwise 0. Only checksums with the same value are comparable.
 	ChecksumFirstOffset uint64 `protobuf:"varint,11,opt,name=checksum_first_offset,json=checksumFirstOffset,proto3" json:"checksum_first_offset,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -3083,16 +3074,15 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"stream_run\x18\v \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRun\x12C\n" +
 	"\x0fimport_location\x18\f \x01(\v2\x1a.sidelog.v1.ImportLocationR\x0eimportLocation\x12!\n" +
-	"\fattempt_hash\x18\r \x01(\x06R\vattemptHash\"\xfa\x02\n" +
+	"\fattempt_hash\x18\r \x01(\x06R\vattemptHash\"\xcf\x02\n" +
 	"\bSnapshot\x12.\n" +
 	"\x04base\x18\x01 \x01(\v2\x1a.sidelog.internal.PositionR\x04base\x122\n" +
 	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x122\n" +
-	"\x05state\x18\x03 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\x12/\n" +
-	"\x04keys\x18\x04 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\x12\x1a\n" +
+	"\x05state\x18\x03 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\x12\x1a\n" +
 	"\bstreamed\x18\x05 \x01(\bR\bstreamed\x12?\n" +
 	"\flatest_group\x18\x06 \x01(\v2\x1c.sidelog.internal.DescriptorR\vlatestGroup\x12+\n" +
 	"\x11uncommitted_index\x18\a \x01(\x04R\x10uncommittedIndex\x12\x1b\n" +
-	"\tkey_count\x18\b \x01(\x04R\bkeyCount\"r\n" +
+	"\tkey_count\x18\b \x01(\x04R\bkeyCountJ\x04\b\x04\x10\x05\"r\n" +
 	"\x0fSnapshotRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
 	"\n" +
@@ -3269,20 +3259,19 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	12, // 38: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
 	3,  // 39: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
 	17, // 40: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
-	21, // 41: sidelog.internal.Snapshot.keys:type_name -> sidelog.internal.KeyRecord
-	3,  // 42: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
-	21, // 43: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
-	16, // 44: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
-	17, // 45: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
-	3,  // 46: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	26, // 47: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
-	0,  // 48: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
-	28, // 49: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	3,  // 41: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
+	21, // 42: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
+	16, // 43: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
+	17, // 44: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
+	3,  // 45: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	26, // 46: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
+	0,  // 47: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
+	28, // 48: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }

@@ -97,13 +97,13 @@ const (
 	// Ends the stream: error.
 	BulkMessage_KIND_ERROR BulkMessage_Kind = 9
 	// The receiver of an upload is writing payloads at a healthy rate, though maybe not this one.
-	// size_bytes is what it wrote in the last 200 ms. Earlier releases send 0 and ignore it.
+	// size_bytes is what it wrote in the last 200 ms.
 	BulkMessage_KIND_PROGRESS BulkMessage_Kind = 10
-	// Starts a snapshot stream: snapshot_request. It needs cluster version 2.
+	// Starts a snapshot stream: snapshot_request.
 	BulkMessage_KIND_SNAPSHOT BulkMessage_Kind = 11
 	// Answers KIND_SNAPSHOT: snapshot_piece. The piece that has a state ends the stream.
 	BulkMessage_KIND_SNAPSHOT_PIECE BulkMessage_Kind = 12
-	// Asks for copies of entries: entry_request. An EntryResponse follows KIND_ACCEPT. It needs cluster version 3.
+	// Asks for copies of entries: entry_request. An EntryResponse follows KIND_ACCEPT.
 	BulkMessage_KIND_ENTRIES BulkMessage_Kind = 13
 )
 

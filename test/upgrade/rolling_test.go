@@ -211,12 +211,12 @@ func TestMixedNodesFoundAndJoinAClusterAtVersion4(t *testing.T) {
 	}
 }
 
-// These describe what release a8ff57eb stores, and must never grow.
+// These describe what release a8ff57eb stores, and the import index, which it ignores and which is rebuilt after its run.
 var (
 	format4PathPattern = regexp.MustCompile(`^(\.|LOCK|(store|addresses)\.json(\.tmp)?|stamp-[-0-9a-f]+|ballast(\.(start|rewrite|compaction))?|ballast\.inodes(/\d+)?|side(/[^/]+)?|` +
 		`db(/(LOCK|log-tail|peer-positions|(MANIFEST|OPTIONS)-\d+|length\.MANIFEST-[.0-9a-f]+|marker\.[-a-z]+\.\d+\.[-A-Z0-9]+|\d+\.(log|sst|checksum)|temporary\.\d+\.dbtmp|segment-\d+\.(log|data)))?)$`)
-	format4KeyPrefixes      = "bceghikpqrstvw"
-	format4ValueNamePattern = regexp.MustCompile(`^(addresses|default_retention|displaced_names|has_marker|key-index-boot|revoked_certificates|store_id|new_group_ids|confirmed/\d+|damaged_groups)$`)
+	format4KeyPrefixes      = "bceghikpqrstvwx"
+	format4ValueNamePattern = regexp.MustCompile(`^(addresses|default_retention|displaced_names|has_marker|(key|import)-index-boot|revoked_certificates|store_id|new_group_ids|confirmed/\d+|damaged_groups)$`)
 )
 
 // requireFormat4Contents takes the directory of a node that has stopped cleanly, so that Pebble holds every key.

@@ -40,9 +40,9 @@ const (
 	Action_KIND_MARK_DELETED Action_Kind = 6
 	// Fails unless the whole replica is intact. The meta leader sends it as CheckReplicas.
 	Action_KIND_CHECK Action_Kind = 7
-	// Makes the group refuse each KIND_MARK_DELETED with a lower catalog_version. Needs cluster version 4.
+	// Makes the group refuse each KIND_MARK_DELETED with a lower catalog_version.
 	Action_KIND_SUPERSEDE_DELETIONS Action_Kind = 8
-	// Only returns the replica's summary. Needs cluster version 4.
+	// Only returns the replica's summary.
 	Action_KIND_DESCRIBE Action_Kind = 20
 )
 
@@ -195,21 +195,21 @@ type Group struct {
 	Config *pb.Descriptor `protobuf:"bytes,1,opt,name=config,proto3" json:"config,omitempty"`
 	// The voters that the group should have, in ascending order.
 	TargetStoreIds []uint64 `protobuf:"fixed64,2,rep,packed,name=target_store_ids,json=targetStoreIds,proto3" json:"target_store_ids,omitempty"`
-	// Set while config is a later one and a founding member may lack its replica. Needs cluster version 2.
+	// Set while config is a later one and a founding member may lack its replica.
 	InitialConfig *pb.Descriptor `protobuf:"bytes,3,opt,name=initial_config,json=initialConfig,proto3" json:"initial_config,omitempty"`
-	// Balancing leaves the group alone until then. Needs cluster version 3.
+	// Balancing leaves the group alone until then.
 	PinDeadlineUnixMs int64 `protobuf:"varint,4,opt,name=pin_deadline_unix_ms,json=pinDeadlineUnixMs,proto3" json:"pin_deadline_unix_ms,omitempty"`
-	// The groups that a recovery replaced with this one, until it has three voters. Needs cluster version 3.
+	// The groups that a recovery replaced with this one, until it has three voters.
 	PredecessorIds []uint64 `protobuf:"varint,5,rep,packed,name=predecessor_ids,json=predecessorIds,proto3" json:"predecessor_ids,omitempty"`
-	// What recoveries have kept of the groups that this one replaced. Needs cluster version 4.
+	// What recoveries have kept of the groups that this one replaced.
 	ReplacedLogs []*ReplacedLog `protobuf:"bytes,6,rep,name=replaced_logs,json=replacedLogs,proto3" json:"replaced_logs,omitempty"`
-	// The group was replaced, and is listed again for the records of a returned store. Its replicas only keep their logs. Needs cluster version 4.
+	// The group was replaced, and is listed again for the records of a returned store. Its replicas only keep their logs.
 	IsRetired bool `protobuf:"varint,7,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
-	// A creation of the existing name has superseded the deletions that began at a lower catalog version. Needs cluster version 4.
+	// A creation of the existing name has superseded the deletions that began at a lower catalog version.
 	MinDeletionVersion uint64 `protobuf:"varint,20,opt,name=min_deletion_version,json=minDeletionVersion,proto3" json:"min_deletion_version,omitempty"`
-	// Committed before a deletion sends its seal, and never cleared: the seal may have committed, or may still arrive. Needs cluster version 4.
+	// Committed before a deletion sends its seal, and never cleared: the seal may have committed, or may still arrive.
 	HasDeletionAttempt bool `protobuf:"varint,21,opt,name=has_deletion_attempt,json=hasDeletionAttempt,proto3" json:"has_deletion_attempt,omitempty"`
-	// The record was written only for the two fields above, so it supersedes no other request. Needs cluster version 4.
+	// The record was written only for the two fields above, so it supersedes no other request.
 	KeepsSettings bool `protobuf:"varint,22,opt,name=keeps_settings,json=keepsSettings,proto3" json:"keeps_settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -424,14 +424,14 @@ type Mutation struct {
 	NextGroupId     uint64   `protobuf:"varint,4,opt,name=next_group_id,json=nextGroupId,proto3" json:"next_group_id,omitempty"`
 	// Absent means unchanged.
 	DefaultRetention *api.Retention `protobuf:"bytes,5,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"`
-	// Both only rise; see pb.ClusterVersion1.
+	// Both only rise; see package pb.
 	RequiredVersion uint32 `protobuf:"varint,6,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	ClusterVersion  uint32 `protobuf:"varint,7,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Added to the earlier ones.
 	RevokedCertificates []*api.RevokedCertificate `protobuf:"bytes,8,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
-	// Absent means unchanged. Requires cluster version 2.
+	// Absent means unchanged.
 	Verification *Verification `protobuf:"bytes,9,opt,name=verification,proto3" json:"verification,omitempty"`
-	// Appended to the earlier ones. Requires cluster version 4.
+	// Appended to the earlier ones.
 	GroupIdRanges []*api.GroupIDRange `protobuf:"bytes,30,rep,name=group_id_ranges,json=groupIdRanges,proto3" json:"group_id_ranges,omitempty"`
 	// Added to sidelog.v1.GroupIDHistory.lost_group_ids. Requires cluster version 5.
 	LostGroupIds  []uint64 `protobuf:"varint,31,rep,packed,name=lost_group_ids,json=lostGroupIds,proto3" json:"lost_group_ids,omitempty"`
@@ -1328,11 +1328,11 @@ type ReportResponse struct {
 	RevokedCertificates []*api.RevokedCertificate `protobuf:"bytes,12,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
 	// The counts of the cluster status, without nodes, names and messages. Absent until the controller is warm.
 	Health *api.ClusterStatus `protobuf:"bytes,13,opt,name=health,proto3" json:"health,omitempty"`
-	// A quorum confirmed the sender's leadership after the request arrived. An earlier release does not check that.
+	// A quorum confirmed the sender's leadership after the request arrived.
 	IsConfirmed bool `protobuf:"varint,20,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
-	// No group of this generation had this or a higher ID when the request arrived. It is 0 below cluster version 4.
+	// No group of this generation had this or a higher ID when the request arrived.
 	NextGroupId uint64 `protobuf:"varint,30,opt,name=next_group_id,json=nextGroupId,proto3" json:"next_group_id,omitempty"`
-	// The replaced groups whose recovery has not read the request's former stores. Empty below cluster version 4.
+	// The replaced groups whose recovery has not read the request's former stores.
 	UnreadGroupIds []uint64 `protobuf:"varint,40,rep,packed,name=unread_group_ids,json=unreadGroupIds,proto3" json:"unread_group_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1490,9 +1490,9 @@ type Action struct {
 	StoreId   uint64                 `protobuf:"fixed64,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	ReplicaId uint64                 `protobuf:"varint,6,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Force     bool                   `protobuf:"varint,7,opt,name=force,proto3" json:"force,omitempty"`
-	// Retires the replica instead of destroying it. An earlier release ignores this.
+	// Retires the replica instead of destroying it.
 	KeepsLog bool `protobuf:"varint,8,opt,name=keeps_log,json=keepsLog,proto3" json:"keeps_log,omitempty"`
-	// 0 names no version. Needs cluster version 4.
+	// 0 names no version.
 	CatalogVersion uint64 `protobuf:"varint,9,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1660,7 +1660,7 @@ type RunActionsRequest struct {
 	Actions []*Action `protobuf:"bytes,2,rep,name=actions,proto3" json:"actions,omitempty"`
 	// The addresses of the stores that the actions name.
 	Addresses map[uint64]string `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// If set, the receiver passes the request on to the recipient at this address. It needs cluster version 4.
+	// If set, the receiver passes the request on to the recipient at this address.
 	RecipientAddress string `protobuf:"bytes,4,opt,name=recipient_address,json=recipientAddress,proto3" json:"recipient_address,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

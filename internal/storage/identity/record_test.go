@@ -68,3 +68,15 @@ func TestAlteredRecordIsRefusedExceptForTheDocumentedEdits(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint64{1234}, record.FormerStoreIDs)
 }
+
+// A change of Record's fields or their order would change this checksum.
+func TestRecordOfTheThirdReleaseWithConfirmedByIsMigrated(t *testing.T) {
+	d, _ := createRecordFile(t)
+	record, err := reopenWithRecord(t, d, []byte(`{"format_version": 3, "store_id": "1234", "cluster_id": "56", "revision": 1,
+		"has_main_store": true, "origin": "", "is_copy": true, "confirmed_by": [7], "checksum": "3395e6388a4df55a"}`))
+	require.NoError(t, err)
+	require.Equal(t, &Record{
+		FormatVersion: pb.MinClusterVersion, ClusterVersion: pb.MinClusterVersion, StoreID: 1234, ClusterID: 56, Revision: 2,
+		HasMainStore: true, IsCopy: true, MountID: "memory",
+	}, record)
+}

@@ -102,7 +102,6 @@ func TestSnapshotSendsOnlyTheMissingKeys(t *testing.T) {
 		s.network.shouldDrop = func(_, _ *node, e *replica.Envelope) bool {
 			snapshot := &pb.Snapshot{}
 			require.NoError(t, snapshot.UnmarshalVT(e.Snapshot))
-			require.Empty(t, snapshot.Keys)
 			return false
 		}
 		s.node3.start()
