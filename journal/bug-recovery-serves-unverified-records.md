@@ -11,7 +11,7 @@
 
 **Fix.** An inherited group may always have taken writes. A predecessor from which it may have diverged is only a fallback source, since their terms are not comparable.
 
-**Cost.** If the group took no writes, the operator needs `--accept-unverified` too. The two histories leave the same bytes on the learner.
+**Cost.** If the group took no writes, the operator needs `--accept-unverified` too, and must delete the former group, which is listed as displaced. The two histories leave the same bytes on the learner.
 
 ## An unfinished copy
 

@@ -73,9 +73,16 @@ func checkLossOfTheOnlyCopy(t *testing.T, losesMetaGroup bool) {
 		sh.markLost(recipient)
 	}
 	// A recovered catalog cannot tell from a learner's configuration that its group took no writes.
-	acceptFlag := fmt.Sprint("--accept-unverified=", losesMetaGroup)
+	hasAdoptedSuccessor := losesMetaGroup && sh.listGroupIDs()["g"] != formerID
+	acceptFlag := fmt.Sprint("--accept-unverified=", hasAdoptedSuccessor)
 	require.Len(t, runJSONLines[api.RecoverGroupResponse](sh, "recover", "group", "g", "--accept-data-loss", "--fill-lost", acceptFlag), 1)
 	requireSameBytes(t, payload+"last-record", sh.run("read", "g", "--raw"))
+	if hasAdoptedSuccessor {
+		// Nor does it know what the first recovery has kept, so it lists the former group again.
+		displacedName := fmt.Sprint("g.displaced-", formerID)
+		waitUntil(t, "the former group is listed", func() bool { return sh.listGroupIDs()[displacedName] == formerID })
+		sh.run("group", "delete", displacedName, "--force")
+	}
 	waitUntil(t, "the former replicas are destroyed", func() bool { return countFormerFiles() == 0 })
 }
 
