@@ -24,8 +24,8 @@ type Record struct {
 	IsKeyOnly bool
 }
 
-// ReadRecord interprets a key record of cluster version 2 or later. The key record of an added ID gives
-// a second Record with the same offset, which the rule merges with the first.
+// ReadRecord interprets a key record. One of cluster version 1 has no file, so the leader supplies the name and copy that
+// give its hash, and SharesName. The key record of an added ID gives a second Record with the same offset, which the rule merges with the first.
 func ReadRecord(offset uint64, digest []byte, file *api.ImportFile) Record {
 	record := Record{
 		Offset: offset, Name: string(file.Name), Path: string(file.Source), ListedPath: string(file.ListedPath),
@@ -48,19 +48,4 @@ func ReadRecord(offset uint64, digest []byte, file *api.ImportFile) Record {
 
 func isKeyOnly(file *api.ImportFile) bool {
 	return len(file.Source) == 0 && !file.NameIsId && (file.SharesName || file.Copy > 0 || len(file.Name) == 0)
-}
-
-// FindKeyOnlyRecords returns the records of cluster version 1 that have digest and one of names, such as Row.ListNames.
-// That version stored only the hash of a key. findKey returns the offset of a key whose record has no api.ImportFile.
-func FindKeyOnlyRecords(jobID string, names []string, digest []byte, findKey func(key string) (offset uint64, isFound bool)) (records []Record) {
-	for _, name := range names {
-		for copyIndex := uint32(0); ; copyIndex++ {
-			offset, isFound := findKey(api.FormatImportKey(jobID, []byte(name), digest, copyIndex))
-			if !isFound {
-				break
-			}
-			records = append(records, Record{Offset: offset, Name: name, Digest: digest, Copy: copyIndex, IsKeyOnly: true})
-		}
-	}
-	return records
 }

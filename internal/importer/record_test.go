@@ -1,10 +1,7 @@
 package importer
 
 import (
-	"slices"
 	"testing"
-
-	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
 )
@@ -17,16 +14,11 @@ func makeStoredRecord(offset uint64, filePath, content string, change func(*api.
 }
 
 func TestRecordsOfClusterVersion1(t *testing.T) {
-	row := makeRow("/a/b/p", "A")
-	offsets := map[string]uint64{
-		api.FormatImportKey("job", []byte("p"), row.Digest, 0): 0, api.FormatImportKey("job", []byte("p"), row.Digest, 1): 1,
-		api.FormatImportKey("job", []byte("b/p"), row.Digest, 0): 2, api.FormatImportKey("other", []byte("a/b/p"), row.Digest, 0): 3,
+	var records []Record
+	for offset, file := range []*api.ImportFile{{Name: []byte("p")}, {Name: []byte("p"), Copy: 1}, {Name: []byte("b/p")}} {
+		file.SharesName = true
+		records = append(records, ReadRecord(uint64(offset), api.ComputeDigest([]byte("A")), file))
 	}
-	records := FindKeyOnlyRecords("job", slices.Collect(row.ListNames()), row.Digest, func(key string) (uint64, bool) {
-		offset, isFound := offsets[key]
-		return offset, isFound
-	})
-	require.Len(t, records, 3)
 	runScripts(t, records, map[string]string{
 		"OneRowForEachKey": "/a/p=A, /a/b/p=A name=b/p, /c/p=A, /d/p=A, /e/p=B -> duplicate@0, duplicate@2, duplicate@1, save, save",
 		"EndOfPath":        "/a/b/p=A name=a/b/p -> ambiguous:bytes@1; /a/b/p=A name=a/b/p skip -> duplicate@1",
