@@ -27,7 +27,8 @@ skipped by exact patterns, with a note. A marker that an earlier release saved s
 ## Overrides
 
 - The advice names single files, because a directory also covers large files whose ambiguity has not shown yet. Above 50 files it names their
-  directory, since 115,000 flags exceed the limit of a command line.
+  directory, since 115,000 flags exceed the limit of a command line. My first version did so also beside `--skip-ambiguous`,
+  where `--assume-new DIRECTORY` saved the accepted files again; a list with any override now gets single files.
 - `correction` was parsed as a boolean, and data frames write booleans as 0 and 1. Reading those as offsets would have made every row a correction of
   offset 0. Offsets are written `@N`; a bare number above 1 is one too.
 - `--skip-ambiguous` is kept in the remaining manifest as `assume=same-name`. `saved` would let a row take a record of another name once a late file has taken its own.
@@ -37,4 +38,9 @@ skipped by exact patterns, with a note. A marker that an earlier release saved s
 
 My first plan was to read each group's keys and call the rule from the command. That would have been a second planner, with its own merging of rows, hashing
 and ETags. `client.ImportMonitor` runs the importer's own check instead. The price is that each poll of `--wait` checks all files of the incomplete groups, so
-the pause grows with the time that a scan took, and the versions of saved objects are cached between scans. This cost was not measured against the earlier key scan here.
+the pause grows with the time that a scan took, and the versions of saved objects are cached between scans.
+
+| One scan of 115,000 saved files of 100 bytes in 200 groups, 3 alternating runs on a busy machine | a8ff57eb | This design |
+|---|---|---|
+| With `sha256` | 1.0 to 1.2 s | 2.1 to 2.7 s |
+| Without, so that each source is read | 1.7 to 2.1 s | 2.9 to 3.0 s |

@@ -48,8 +48,20 @@ func listResolvingColumns(conflict *client.ImportConflict) (columns []string) {
 	return columns
 }
 
-// formatAdvice returns the commands that resolve all refusals among results at once, or "". args and flags are those of this command.
-func formatAdvice(files []importFile, results []client.ImportResult, args []string, flags *pflag.FlagSet) string {
+// commandLine is the running command, from which the advice is derived.
+type commandLine struct {
+	args  []string
+	flags *pflag.FlagSet
+	// hasOverrides is set if any file has an override, which a flag for its whole directory would replace.
+	hasOverrides bool
+}
+
+func newCommandLine(args []string, flags *pflag.FlagSet, list *importListFlags, files []importFile) commandLine {
+	return commandLine{args, flags, list.skipsAmbiguous || slices.ContainsFunc(files, func(file importFile) bool { return file.override != override{} })}
+}
+
+// formatAdvice returns the commands that resolve all refusals among results at once, or "".
+func (c commandLine) formatAdvice(files []importFile, results []client.ImportResult) string {
 	var sameFiles, otherFiles []importFile
 	isMoved := map[string]bool{}
 	for index, result := range results {
@@ -74,7 +86,7 @@ func formatAdvice(files []importFile, results []client.ImportResult, args []stri
 		sameAdvice  = "If the refused files are the saved ones, this command skips those that are unchanged and saves the others as new versions:\n  "
 		otherAdvice = "If the ambiguous files are other files than the saved ones, this command saves them, and any changed file as a new version:\n  "
 	)
-	sameCommand, otherCommand := formatCommand(args, flags, sameFiles), formatCommand(args, flags, otherFiles)
+	sameCommand, otherCommand := c.formatCommand(sameFiles), c.formatCommand(otherFiles)
 	switch {
 	case sameCommand != otherCommand:
 		return sameAdvice + sameCommand + "\n" + otherAdvice + otherCommand
@@ -84,14 +96,14 @@ func formatAdvice(files []importFile, results []client.ImportResult, args []stri
 	return sameAdvice + sameCommand
 }
 
-// formatCommand returns the command line args with a flag for the override of each of files, and without the flags that those contradict.
-func formatCommand(args []string, commandFlags *pflag.FlagSet, files []importFile) string {
-	addedFlags, overriddenFiles := listOverrideFlags(files)
+// formatCommand returns the command line with a flag for the override of each of files, and without the flags that those contradict.
+func (c commandLine) formatCommand(files []importFile) string {
+	addedFlags, overriddenFiles := c.listOverrideFlags(files)
 	var keptFlags []string
 	index, flags := newPathIndex(overriddenFiles), pflag.NewFlagSet("", pflag.ContinueOnError)
 	flags.SetOutput(io.Discard)
-	flags.AddFlagSet(commandFlags)
-	_ = flags.ParseAll(args, func(flag *pflag.Flag, value string) error { // The command has parsed them.
+	flags.AddFlagSet(c.flags)
+	_ = flags.ParseAll(c.args, func(flag *pflag.Flag, value string) error { // The command has parsed them.
 		isReplaced := func(match pathMatch) bool {
 			return match.depth == 0 && overriddenFiles[match.fileIndex].isCorrection == (flag.Name == "correct")
 		}
@@ -120,7 +132,7 @@ func formatCommand(args []string, commandFlags *pflag.FlagSet, files []importFil
 }
 
 // listOverrideFlags returns the flags that give files their overrides, and the files or directories that they name.
-func listOverrideFlags(files []importFile) (flags []string, namedFiles []importFile) {
+func (c commandLine) listOverrideFlags(files []importFile) (flags []string, namedFiles []importFile) {
 	counts, directories := map[override]int{}, map[override]string{}
 	for _, file := range files {
 		path := file.path
@@ -139,7 +151,7 @@ func listOverrideFlags(files []importFile) (flags []string, namedFiles []importF
 	}
 	isAdded := map[string]bool{}
 	for _, file := range files {
-		if counts[file.override] > maxAdvisedPaths {
+		if counts[file.override] > maxAdvisedPaths && !c.hasOverrides {
 			file.path = cmp.Or(directories[file.override], file.path)
 		}
 		if flag := file.formatFlag(file.path); !isAdded[flag] {

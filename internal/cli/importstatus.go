@@ -160,7 +160,8 @@ func (c *importStatusCommand) getAdvice() error {
 	if len(files) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%d files may have been saved from other paths. If they were, this command counts them:\n  %s", len(files), formatCommand(c.args, c.command.Flags(), files))
+	command := newCommandLine(c.args, c.command.Flags(), &c.importListFlags, c.files).formatCommand(files)
+	return fmt.Errorf("%d files may have been saved from other paths. If they were, this command counts them:\n  %s", len(files), command)
 }
 
 // waitForJob scans the manifest's groups, and with --wait the incomplete ones again until the job is complete or ctx has ended. It lists the

@@ -64,7 +64,7 @@ func (c *importCommand) joinFailures(results []client.ImportResult, isUnsent boo
 	default:
 		summary += ". The first failure in each group"
 	}
-	return fmt.Errorf("%s:\n%w\n%s", summary, joinFirstErrors(errs), formatAdvice(c.files, results, c.args, c.command.Flags()))
+	return fmt.Errorf("%s:\n%w\n%s", summary, joinFirstErrors(errs), newCommandLine(c.args, c.command.Flags(), &c.importListFlags, c.files).formatAdvice(c.files, results))
 }
 
 func isMistakeOfFile(err error) bool {

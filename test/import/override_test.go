@@ -2,6 +2,7 @@ package importtest
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +28,7 @@ func TestOverrides(t *testing.T) {
 		"ManifestColumns":                       testManifestColumns,
 		"AdviceCoversAllFiles":                  testAdviceCoversAllFiles,
 		"AdviceNamesTheDirectoryOfManyFiles":    testAdviceNamesTheDirectoryOfManyFiles,
+		"AdviceKeepsEarlierOverrides":           testAdviceKeepsEarlierOverrides,
 		"AdviceCoversEmptyFileOfMovedDirectory": testAdviceCoversEmptyFileOfMovedDirectory,
 	})
 }
@@ -183,6 +185,19 @@ func testAdviceNamesTheDirectoryOfManyFiles(f fixture) {
 	f.rename("in", "out")
 	require.Regexp(f.T, ` out --assume-saved=\S*/out/$`, f.followAdvice(sameFilesAdvice, letters, f.buildArgs("out")...))
 	f.followAdvice(otherFilesAdvice, letters+letters, f.buildArgs("out")...)
+}
+
+// A flag for the directory of the many new files would save the moved one again.
+func testAdviceKeepsEarlierOverrides(f fixture) {
+	f.sizeBytes = min(f.sizeBytes, 10)
+	f.writeFiles("in/moved=M", "in/p=A")
+	f.requireImport("in --job-id=j", "MA")
+	f.rename("in", "out")
+	f.remove("out/p")
+	for index := range 60 {
+		f.writeFiles(fmt.Sprintf("out/new%d=A", index))
+	}
+	f.followAdvice(otherFilesAdvice, "MA"+strings.Repeat("A", 60), f.buildArgs("out --job-id=j --skip-ambiguous")...)
 }
 
 func testAdviceCoversEmptyFileOfMovedDirectory(f fixture) {
