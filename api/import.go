@@ -62,17 +62,12 @@ func (f *ImportFile) Validate() error {
 	if length := len(f.GetSha256()); length != 0 && length != sha256.Size {
 		return Refusedf(Code_CODE_INVALID_ARGUMENT, "the SHA-256 of imported file %.140q has %d bytes, expected %d", f.Name, length, sha256.Size)
 	}
-	for _, text := range append([][]byte{f.GetName(), f.GetSource(), f.GetListedPath(), f.GetRelativePath()}, f.GetAliases()...) {
+	for _, text := range append([][]byte{f.GetName(), f.GetSource(), f.GetListedPath()}, f.GetAliases()...) {
 		if len(text) > MaxImportNameBytes {
 			return Refusedf(Code_CODE_TOO_LARGE, "name or source %.140q of an imported file has %d bytes, over the limit of %d", text, len(text), MaxImportNameBytes)
 		}
 	}
 	return nil
-}
-
-// DescribeAliasMatch says why a file is ambiguous whose bytes were saved at offset under one of its aliases.
-func DescribeAliasMatch(alias []byte, offset uint64) string {
-	return fmt.Sprintf("is ambiguous: equal bytes were saved at offset %d under the name %.140q, which may be the same file", offset, alias)
 }
 
 // IsCorrection reports whether the file, which may be nil, supersedes an earlier record of its job.

@@ -82,9 +82,6 @@ const (
 	ImportCheck_STATE_CONFLICT ImportCheck_State = 3
 	// The bytes were saved, but this may be another file or a newer version.
 	ImportCheck_STATE_AMBIGUOUS ImportCheck_State = 4
-	// Ambiguous only because saved_as has another source. An importer that
-	// knows that the file was moved from there treats it as saved.
-	ImportCheck_STATE_OTHER_SOURCE ImportCheck_State = 5
 )
 
 // Enum value maps for ImportCheck_State.
@@ -95,7 +92,6 @@ var (
 		2: "STATE_DIGEST_REQUIRED",
 		3: "STATE_CONFLICT",
 		4: "STATE_AMBIGUOUS",
-		5: "STATE_OTHER_SOURCE",
 	}
 	ImportCheck_State_value = map[string]int32{
 		"STATE_MISSING":         0,
@@ -103,7 +99,6 @@ var (
 		"STATE_DIGEST_REQUIRED": 2,
 		"STATE_CONFLICT":        3,
 		"STATE_AMBIGUOUS":       4,
-		"STATE_OTHER_SOURCE":    5,
 	}
 )
 
@@ -131,7 +126,7 @@ func (x ImportCheck_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ImportCheck_State.Descriptor instead.
 func (ImportCheck_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{25, 0}
+	return file_api_log_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type NewRecord struct {
@@ -304,14 +299,9 @@ type AppendOptions struct {
 	// The records' original time. A group requires it during a Restore, and
 	// refuses it otherwise. It needs the admin role.
 	RestoredTimeUnixMs *int64 `protobuf:"varint,13,opt,name=restored_time_unix_ms,json=restoredTimeUnixMs,proto3,oneof" json:"restored_time_unix_ms,omitempty"`
-	// A restored group refuses the append with CODE_CONFLICT, unless it is a
-	// duplicate. An importer sets it if its CheckImport saw no finished restore,
-	// because only a check recognizes a renamed file. Earlier releases ignore it.
-	RefuseIfRestored bool `protobuf:"varint,14,opt,name=refuse_if_restored,json=refuseIfRestored,proto3" json:"refuse_if_restored,omitempty"`
-	// With import_file: the importer has applied the whole rule to this file and to all
-	// records below this offset. It is the lowest status.next_offset of the CheckImport responses
-	// that the verdict rests on. The append is refused
-	// with CODE_KEY_CONFLICT if a later record of another run_id raises doubt; check the file again then.
+	// With import_file: the importer has applied the whole rule to this file and to all records below this offset. It is
+	// the lowest status.next_offset of the CheckImport responses on which its verdict rests. The append is refused with
+	// CODE_KEY_CONFLICT if a later record of another run_id raises doubt; check the file again then.
 	// It needs cluster version 5, so that no earlier leader, which would ignore it, can be elected.
 	CheckedOffset *uint64 `protobuf:"varint,15,opt,name=checked_offset,json=checkedOffset,proto3,oneof" json:"checked_offset,omitempty"`
 	// The importer has not looked up the digest, so checked_offset covers only the name and the source.
@@ -413,13 +403,6 @@ func (x *AppendOptions) GetRestoredTimeUnixMs() int64 {
 	return 0
 }
 
-func (x *AppendOptions) GetRefuseIfRestored() bool {
-	if x != nil {
-		return x.RefuseIfRestored
-	}
-	return false
-}
-
 func (x *AppendOptions) GetCheckedOffset() uint64 {
 	if x != nil && x.CheckedOffset != nil {
 		return *x.CheckedOffset
@@ -440,47 +423,41 @@ type ImportFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The base name, or the path below the imported directory.
 	Name []byte `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Tells apart files of one import that have equal names and bytes: 0, 1, ...
-	// With name_is_id, the search among the records of an alias starts at this index.
-	Copy uint32 `protobuf:"varint,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	// The name identifies the file within its job and group, whatever its source.
+	NameIsId bool `protobuf:"varint,7,opt,name=name_is_id,json=nameIsId,proto3" json:"name_is_id,omitempty"`
 	// Optional. Where the file was read, as an absolute path or a URL.
 	Source []byte `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	// The absolute path as listed, if source differs from it.
+	ListedPath []byte `protobuf:"bytes,11,opt,name=listed_path,json=listedPath,proto3" json:"listed_path,omitempty"`
+	// Saves the next version of the file whose current record is at this offset.
+	CorrectsOffset *uint64 `protobuf:"varint,6,opt,name=corrects_offset,json=correctsOffset,proto3,oneof" json:"corrects_offset,omitempty"`
+	// Both are optional. A record that has another SHA-256 or size is refused with CODE_DIGEST_MISMATCH.
+	// The group stores the size in any case.
+	Sha256    []byte  `protobuf:"bytes,8,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	SizeBytes *uint64 `protobuf:"varint,9,opt,name=size_bytes,json=sizeBytes,proto3,oneof" json:"size_bytes,omitempty"`
+	// A nonzero hash of an object's ETag.
+	SourceVersion uint64 `protobuf:"fixed64,13,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	// Random, and the same for all attempts of one run of an importer.
+	RunId uint64 `protobuf:"fixed64,14,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The leader sets it in each later version of a file: the offset of the first version.
+	OriginalOffset *uint64 `protobuf:"varint,18,opt,name=original_offset,json=originalOffset,proto3,oneof" json:"original_offset,omitempty"`
+	// These three stand for the list of a request without checked_offset.
+	// Tells apart files of one import that have equal names and bytes: 0, 1, ...
+	Copy uint32 `protobuf:"varint,2,opt,name=copy,proto3" json:"copy,omitempty"`
 	// Other names under which the same file may have been imported.
 	Aliases [][]byte `protobuf:"bytes,4,rep,name=aliases,proto3" json:"aliases,omitempty"`
 	// Set if another file of the import has this name, so that other bytes under
 	// the name are no sign of a change.
 	SharesName bool `protobuf:"varint,5,opt,name=shares_name,json=sharesName,proto3" json:"shares_name,omitempty"`
-	// Saves other bytes of a job's file, if its latest record is at this offset.
-	CorrectsOffset *uint64 `protobuf:"varint,6,opt,name=corrects_offset,json=correctsOffset,proto3,oneof" json:"corrects_offset,omitempty"`
-	// The name identifies the file within its job and group, whatever its source.
-	NameIsId bool `protobuf:"varint,7,opt,name=name_is_id,json=nameIsId,proto3" json:"name_is_id,omitempty"`
-	// The group stores the remaining fields for importers. A record that has another
-	// SHA-256 or size is refused with CODE_DIGEST_MISMATCH.
-	Sha256    []byte  `protobuf:"bytes,8,opt,name=sha256,proto3" json:"sha256,omitempty"`
-	SizeBytes *uint64 `protobuf:"varint,9,opt,name=size_bytes,json=sizeBytes,proto3,oneof" json:"size_bytes,omitempty"`
-	// Nonzero and unchanged if the file is renamed: a hash of its inode and birth time.
-	Fingerprint uint64 `protobuf:"fixed64,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	// The absolute path as listed, if source differs from it.
-	ListedPath []byte `protobuf:"bytes,11,opt,name=listed_path,json=listedPath,proto3" json:"listed_path,omitempty"`
-	// The fields below are stored from cluster version 4 on.
-	// The path that a manifest has for the file, if that is relative.
-	RelativePath []byte `protobuf:"bytes,12,opt,name=relative_path,json=relativePath,proto3" json:"relative_path,omitempty"`
-	// Nonzero, and different after any change of the source.
-	SourceVersion uint64 `protobuf:"fixed64,13,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
-	// Random, and the same for all attempts of one run of an importer.
-	RunId uint64 `protobuf:"fixed64,14,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
-	// fingerprint, but of a symbolic link itself. CheckImport also finds the file by it.
+	// The remaining fields are ignored in a request. Records of earlier releases have them.
+	Fingerprint      uint64 `protobuf:"fixed64,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	RelativePath     []byte `protobuf:"bytes,12,opt,name=relative_path,json=relativePath,proto3" json:"relative_path,omitempty"`
 	EntryFingerprint uint64 `protobuf:"fixed64,15,opt,name=entry_fingerprint,json=entryFingerprint,proto3" json:"entry_fingerprint,omitempty"`
-	// Set if the inode has several names, so that entry_fingerprint does not tell a move from another link.
-	HasHardLinks bool `protobuf:"varint,16,opt,name=has_hard_links,json=hasHardLinks,proto3" json:"has_hard_links,omitempty"`
-	// The number of earlier files of the list with this entry_fingerprint.
-	LinkIndex uint32 `protobuf:"varint,17,opt,name=link_index,json=linkIndex,proto3" json:"link_index,omitempty"`
-	// For a correction: the offset of the file's first record, if the importer knows it.
-	OriginalOffset *uint64 `protobuf:"varint,18,opt,name=original_offset,json=originalOffset,proto3,oneof" json:"original_offset,omitempty"`
-	// Identifies the file system, within which the fingerprints are unique. A reboot can change it. 0 if it is unknown.
-	FileSystemId  uint64 `protobuf:"fixed64,19,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasHardLinks     bool   `protobuf:"varint,16,opt,name=has_hard_links,json=hasHardLinks,proto3" json:"has_hard_links,omitempty"`
+	LinkIndex        uint32 `protobuf:"varint,17,opt,name=link_index,json=linkIndex,proto3" json:"link_index,omitempty"`
+	FileSystemId     uint64 `protobuf:"fixed64,19,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ImportFile) Reset() {
@@ -520,11 +497,11 @@ func (x *ImportFile) GetName() []byte {
 	return nil
 }
 
-func (x *ImportFile) GetCopy() uint32 {
+func (x *ImportFile) GetNameIsId() bool {
 	if x != nil {
-		return x.Copy
+		return x.NameIsId
 	}
-	return 0
+	return false
 }
 
 func (x *ImportFile) GetSource() []byte {
@@ -534,18 +511,11 @@ func (x *ImportFile) GetSource() []byte {
 	return nil
 }
 
-func (x *ImportFile) GetAliases() [][]byte {
+func (x *ImportFile) GetListedPath() []byte {
 	if x != nil {
-		return x.Aliases
+		return x.ListedPath
 	}
 	return nil
-}
-
-func (x *ImportFile) GetSharesName() bool {
-	if x != nil {
-		return x.SharesName
-	}
-	return false
 }
 
 func (x *ImportFile) GetCorrectsOffset() uint64 {
@@ -553,13 +523,6 @@ func (x *ImportFile) GetCorrectsOffset() uint64 {
 		return *x.CorrectsOffset
 	}
 	return 0
-}
-
-func (x *ImportFile) GetNameIsId() bool {
-	if x != nil {
-		return x.NameIsId
-	}
-	return false
 }
 
 func (x *ImportFile) GetSha256() []byte {
@@ -576,27 +539,6 @@ func (x *ImportFile) GetSizeBytes() uint64 {
 	return 0
 }
 
-func (x *ImportFile) GetFingerprint() uint64 {
-	if x != nil {
-		return x.Fingerprint
-	}
-	return 0
-}
-
-func (x *ImportFile) GetListedPath() []byte {
-	if x != nil {
-		return x.ListedPath
-	}
-	return nil
-}
-
-func (x *ImportFile) GetRelativePath() []byte {
-	if x != nil {
-		return x.RelativePath
-	}
-	return nil
-}
-
 func (x *ImportFile) GetSourceVersion() uint64 {
 	if x != nil {
 		return x.SourceVersion
@@ -609,6 +551,48 @@ func (x *ImportFile) GetRunId() uint64 {
 		return x.RunId
 	}
 	return 0
+}
+
+func (x *ImportFile) GetOriginalOffset() uint64 {
+	if x != nil && x.OriginalOffset != nil {
+		return *x.OriginalOffset
+	}
+	return 0
+}
+
+func (x *ImportFile) GetCopy() uint32 {
+	if x != nil {
+		return x.Copy
+	}
+	return 0
+}
+
+func (x *ImportFile) GetAliases() [][]byte {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *ImportFile) GetSharesName() bool {
+	if x != nil {
+		return x.SharesName
+	}
+	return false
+}
+
+func (x *ImportFile) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *ImportFile) GetRelativePath() []byte {
+	if x != nil {
+		return x.RelativePath
+	}
+	return nil
 }
 
 func (x *ImportFile) GetEntryFingerprint() uint64 {
@@ -632,83 +616,7 @@ func (x *ImportFile) GetLinkIndex() uint32 {
 	return 0
 }
 
-func (x *ImportFile) GetOriginalOffset() uint64 {
-	if x != nil && x.OriginalOffset != nil {
-		return *x.OriginalOffset
-	}
-	return 0
-}
-
 func (x *ImportFile) GetFileSystemId() uint64 {
-	if x != nil {
-		return x.FileSystemId
-	}
-	return 0
-}
-
-// ImportLocation holds the fields of ImportFile that say where a file is.
-type ImportLocation struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Source           []byte                 `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
-	Fingerprint      uint64                 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	EntryFingerprint uint64                 `protobuf:"fixed64,3,opt,name=entry_fingerprint,json=entryFingerprint,proto3" json:"entry_fingerprint,omitempty"`
-	FileSystemId     uint64                 `protobuf:"fixed64,4,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *ImportLocation) Reset() {
-	*x = ImportLocation{}
-	mi := &file_api_log_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ImportLocation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ImportLocation) ProtoMessage() {}
-
-func (x *ImportLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ImportLocation.ProtoReflect.Descriptor instead.
-func (*ImportLocation) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *ImportLocation) GetSource() []byte {
-	if x != nil {
-		return x.Source
-	}
-	return nil
-}
-
-func (x *ImportLocation) GetFingerprint() uint64 {
-	if x != nil {
-		return x.Fingerprint
-	}
-	return 0
-}
-
-func (x *ImportLocation) GetEntryFingerprint() uint64 {
-	if x != nil {
-		return x.EntryFingerprint
-	}
-	return 0
-}
-
-func (x *ImportLocation) GetFileSystemId() uint64 {
 	if x != nil {
 		return x.FileSystemId
 	}
@@ -732,7 +640,7 @@ type StreamPosition struct {
 
 func (x *StreamPosition) Reset() {
 	*x = StreamPosition{}
-	mi := &file_api_log_proto_msgTypes[5]
+	mi := &file_api_log_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +652,7 @@ func (x *StreamPosition) String() string {
 func (*StreamPosition) ProtoMessage() {}
 
 func (x *StreamPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[5]
+	mi := &file_api_log_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +665,7 @@ func (x *StreamPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPosition.ProtoReflect.Descriptor instead.
 func (*StreamPosition) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{5}
+	return file_api_log_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StreamPosition) GetPosition() uint64 {
@@ -801,7 +709,7 @@ type StreamRun struct {
 
 func (x *StreamRun) Reset() {
 	*x = StreamRun{}
-	mi := &file_api_log_proto_msgTypes[6]
+	mi := &file_api_log_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +721,7 @@ func (x *StreamRun) String() string {
 func (*StreamRun) ProtoMessage() {}
 
 func (x *StreamRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[6]
+	mi := &file_api_log_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +734,7 @@ func (x *StreamRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRun.ProtoReflect.Descriptor instead.
 func (*StreamRun) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{6}
+	return file_api_log_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StreamRun) GetIndex() uint64 {
@@ -885,7 +793,7 @@ type AppendRequest struct {
 
 func (x *AppendRequest) Reset() {
 	*x = AppendRequest{}
-	mi := &file_api_log_proto_msgTypes[7]
+	mi := &file_api_log_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +805,7 @@ func (x *AppendRequest) String() string {
 func (*AppendRequest) ProtoMessage() {}
 
 func (x *AppendRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[7]
+	mi := &file_api_log_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +818,7 @@ func (x *AppendRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequest.ProtoReflect.Descriptor instead.
 func (*AppendRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{7}
+	return file_api_log_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AppendRequest) GetGroup() string {
@@ -966,7 +874,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_api_log_proto_msgTypes[8]
+	mi := &file_api_log_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +886,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[8]
+	mi := &file_api_log_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +899,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{8}
+	return file_api_log_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AppendResponse) GetOffset() uint64 {
@@ -1052,7 +960,7 @@ type AppendRequests struct {
 
 func (x *AppendRequests) Reset() {
 	*x = AppendRequests{}
-	mi := &file_api_log_proto_msgTypes[9]
+	mi := &file_api_log_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +972,7 @@ func (x *AppendRequests) String() string {
 func (*AppendRequests) ProtoMessage() {}
 
 func (x *AppendRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[9]
+	mi := &file_api_log_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +985,7 @@ func (x *AppendRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendRequests.ProtoReflect.Descriptor instead.
 func (*AppendRequests) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{9}
+	return file_api_log_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AppendRequests) GetRequests() []*AppendRequest {
@@ -1096,7 +1004,7 @@ type AppendResponses struct {
 
 func (x *AppendResponses) Reset() {
 	*x = AppendResponses{}
-	mi := &file_api_log_proto_msgTypes[10]
+	mi := &file_api_log_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1016,7 @@ func (x *AppendResponses) String() string {
 func (*AppendResponses) ProtoMessage() {}
 
 func (x *AppendResponses) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[10]
+	mi := &file_api_log_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1029,7 @@ func (x *AppendResponses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponses.ProtoReflect.Descriptor instead.
 func (*AppendResponses) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{10}
+	return file_api_log_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AppendResponses) GetResponses() []*AppendResponse {
@@ -1156,7 +1064,7 @@ type UploadRequest struct {
 
 func (x *UploadRequest) Reset() {
 	*x = UploadRequest{}
-	mi := &file_api_log_proto_msgTypes[11]
+	mi := &file_api_log_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1076,7 @@ func (x *UploadRequest) String() string {
 func (*UploadRequest) ProtoMessage() {}
 
 func (x *UploadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[11]
+	mi := &file_api_log_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1089,7 @@ func (x *UploadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadRequest.ProtoReflect.Descriptor instead.
 func (*UploadRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{11}
+	return file_api_log_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UploadRequest) GetStep() isUploadRequest_Step {
@@ -1275,7 +1183,7 @@ type UploadHeader struct {
 
 func (x *UploadHeader) Reset() {
 	*x = UploadHeader{}
-	mi := &file_api_log_proto_msgTypes[12]
+	mi := &file_api_log_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1195,7 @@ func (x *UploadHeader) String() string {
 func (*UploadHeader) ProtoMessage() {}
 
 func (x *UploadHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[12]
+	mi := &file_api_log_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1208,7 @@ func (x *UploadHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadHeader.ProtoReflect.Descriptor instead.
 func (*UploadHeader) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{12}
+	return file_api_log_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UploadHeader) GetGroup() string {
@@ -1362,7 +1270,7 @@ type UploadFinish struct {
 
 func (x *UploadFinish) Reset() {
 	*x = UploadFinish{}
-	mi := &file_api_log_proto_msgTypes[13]
+	mi := &file_api_log_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1282,7 @@ func (x *UploadFinish) String() string {
 func (*UploadFinish) ProtoMessage() {}
 
 func (x *UploadFinish) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[13]
+	mi := &file_api_log_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1295,7 @@ func (x *UploadFinish) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadFinish.ProtoReflect.Descriptor instead.
 func (*UploadFinish) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{13}
+	return file_api_log_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UploadFinish) GetDigest() []byte {
@@ -1405,7 +1313,7 @@ type UploadCommit struct {
 
 func (x *UploadCommit) Reset() {
 	*x = UploadCommit{}
-	mi := &file_api_log_proto_msgTypes[14]
+	mi := &file_api_log_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1325,7 @@ func (x *UploadCommit) String() string {
 func (*UploadCommit) ProtoMessage() {}
 
 func (x *UploadCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[14]
+	mi := &file_api_log_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1338,7 @@ func (x *UploadCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadCommit.ProtoReflect.Descriptor instead.
 func (*UploadCommit) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{14}
+	return file_api_log_proto_rawDescGZIP(), []int{13}
 }
 
 type UploadResponse struct {
@@ -1447,7 +1355,7 @@ type UploadResponse struct {
 
 func (x *UploadResponse) Reset() {
 	*x = UploadResponse{}
-	mi := &file_api_log_proto_msgTypes[15]
+	mi := &file_api_log_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1367,7 @@ func (x *UploadResponse) String() string {
 func (*UploadResponse) ProtoMessage() {}
 
 func (x *UploadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[15]
+	mi := &file_api_log_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1380,7 @@ func (x *UploadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadResponse.ProtoReflect.Descriptor instead.
 func (*UploadResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{15}
+	return file_api_log_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UploadResponse) GetStep() isUploadResponse_Step {
@@ -1539,7 +1447,7 @@ type UploadReady struct {
 
 func (x *UploadReady) Reset() {
 	*x = UploadReady{}
-	mi := &file_api_log_proto_msgTypes[16]
+	mi := &file_api_log_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1459,7 @@ func (x *UploadReady) String() string {
 func (*UploadReady) ProtoMessage() {}
 
 func (x *UploadReady) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[16]
+	mi := &file_api_log_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1472,7 @@ func (x *UploadReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadReady.ProtoReflect.Descriptor instead.
 func (*UploadReady) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{16}
+	return file_api_log_proto_rawDescGZIP(), []int{15}
 }
 
 type UploadStaged struct {
@@ -1577,7 +1485,7 @@ type UploadStaged struct {
 
 func (x *UploadStaged) Reset() {
 	*x = UploadStaged{}
-	mi := &file_api_log_proto_msgTypes[17]
+	mi := &file_api_log_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1497,7 @@ func (x *UploadStaged) String() string {
 func (*UploadStaged) ProtoMessage() {}
 
 func (x *UploadStaged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[17]
+	mi := &file_api_log_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1510,7 @@ func (x *UploadStaged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadStaged.ProtoReflect.Descriptor instead.
 func (*UploadStaged) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{17}
+	return file_api_log_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UploadStaged) GetSizeBytes() uint64 {
@@ -1630,7 +1538,7 @@ type LookupKeyRequest struct {
 
 func (x *LookupKeyRequest) Reset() {
 	*x = LookupKeyRequest{}
-	mi := &file_api_log_proto_msgTypes[18]
+	mi := &file_api_log_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1550,7 @@ func (x *LookupKeyRequest) String() string {
 func (*LookupKeyRequest) ProtoMessage() {}
 
 func (x *LookupKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[18]
+	mi := &file_api_log_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1563,7 @@ func (x *LookupKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupKeyRequest.ProtoReflect.Descriptor instead.
 func (*LookupKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{18}
+	return file_api_log_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LookupKeyRequest) GetGroup() string {
@@ -1693,7 +1601,7 @@ type LookupKeyResponse struct {
 
 func (x *LookupKeyResponse) Reset() {
 	*x = LookupKeyResponse{}
-	mi := &file_api_log_proto_msgTypes[19]
+	mi := &file_api_log_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1705,7 +1613,7 @@ func (x *LookupKeyResponse) String() string {
 func (*LookupKeyResponse) ProtoMessage() {}
 
 func (x *LookupKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[19]
+	mi := &file_api_log_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1718,7 +1626,7 @@ func (x *LookupKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupKeyResponse.ProtoReflect.Descriptor instead.
 func (*LookupKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{19}
+	return file_api_log_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LookupKeyResponse) GetResult() *AppendResponse {
@@ -1762,7 +1670,7 @@ type CheckImportRequest struct {
 
 func (x *CheckImportRequest) Reset() {
 	*x = CheckImportRequest{}
-	mi := &file_api_log_proto_msgTypes[20]
+	mi := &file_api_log_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1682,7 @@ func (x *CheckImportRequest) String() string {
 func (*CheckImportRequest) ProtoMessage() {}
 
 func (x *CheckImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[20]
+	mi := &file_api_log_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1695,7 @@ func (x *CheckImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckImportRequest.ProtoReflect.Descriptor instead.
 func (*CheckImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{20}
+	return file_api_log_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckImportRequest) GetGroup() string {
@@ -1854,7 +1762,7 @@ type ImportLookup struct {
 
 func (x *ImportLookup) Reset() {
 	*x = ImportLookup{}
-	mi := &file_api_log_proto_msgTypes[21]
+	mi := &file_api_log_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1774,7 @@ func (x *ImportLookup) String() string {
 func (*ImportLookup) ProtoMessage() {}
 
 func (x *ImportLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[21]
+	mi := &file_api_log_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1787,7 @@ func (x *ImportLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportLookup.ProtoReflect.Descriptor instead.
 func (*ImportLookup) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{21}
+	return file_api_log_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ImportLookup) GetName() []byte {
@@ -1910,7 +1818,7 @@ func (x *ImportLookup) GetMaxSequence() uint64 {
 	return 0
 }
 
-// ImportRecord describes one saved version of a file.
+// ImportRecord describes one saved version of a file. A file that got its ID later has a second record, with that ID and the same offset.
 type ImportRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result *AppendResponse        `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
@@ -1919,8 +1827,6 @@ type ImportRecord struct {
 	Digest []byte      `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The time of the append.
 	TimeUnixMs int64 `protobuf:"varint,4,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
-	// Set if this describes the ID that the file got after it was saved without one. The offset then has a second record.
-	AddedId []byte `protobuf:"bytes,5,opt,name=added_id,json=addedId,proto3" json:"added_id,omitempty"`
 	// Only in ImportCheck.matches: the record was saved with other metadata or another snapshot mark than the query's.
 	HasOtherMetadata bool `protobuf:"varint,6,opt,name=has_other_metadata,json=hasOtherMetadata,proto3" json:"has_other_metadata,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -1929,7 +1835,7 @@ type ImportRecord struct {
 
 func (x *ImportRecord) Reset() {
 	*x = ImportRecord{}
-	mi := &file_api_log_proto_msgTypes[22]
+	mi := &file_api_log_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +1847,7 @@ func (x *ImportRecord) String() string {
 func (*ImportRecord) ProtoMessage() {}
 
 func (x *ImportRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[22]
+	mi := &file_api_log_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +1860,7 @@ func (x *ImportRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportRecord.ProtoReflect.Descriptor instead.
 func (*ImportRecord) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{22}
+	return file_api_log_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportRecord) GetResult() *AppendResponse {
@@ -1985,13 +1891,6 @@ func (x *ImportRecord) GetTimeUnixMs() int64 {
 	return 0
 }
 
-func (x *ImportRecord) GetAddedId() []byte {
-	if x != nil {
-		return x.AddedId
-	}
-	return nil
-}
-
 func (x *ImportRecord) GetHasOtherMetadata() bool {
 	if x != nil {
 		return x.HasOtherMetadata
@@ -2006,8 +1905,8 @@ type ImportQuery struct {
 	Digest               []byte  `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Metadata             []byte  `protobuf:"bytes,3,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	SnapshotCoversBefore *uint64 `protobuf:"varint,4,opt,name=snapshot_covers_before,json=snapshotCoversBefore,proto3,oneof" json:"snapshot_covers_before,omitempty"`
-	// Before the check, stores what lacks_id and lacks_location report for the record at this offset, if
-	// the check or its same_fingerprint finds that record with the file's bytes.
+	// Before the check, stores the file's ID for the record at this offset, if that has
+	// the digest, is current and has no ID, and no other file has this one. It needs the write role.
 	AddIdAtOffset *uint64 `protobuf:"varint,5,opt,name=add_id_at_offset,json=addIdAtOffset,proto3,oneof" json:"add_id_at_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2015,7 +1914,7 @@ type ImportQuery struct {
 
 func (x *ImportQuery) Reset() {
 	*x = ImportQuery{}
-	mi := &file_api_log_proto_msgTypes[23]
+	mi := &file_api_log_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +1926,7 @@ func (x *ImportQuery) String() string {
 func (*ImportQuery) ProtoMessage() {}
 
 func (x *ImportQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[23]
+	mi := &file_api_log_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +1939,7 @@ func (x *ImportQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportQuery.ProtoReflect.Descriptor instead.
 func (*ImportQuery) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{23}
+	return file_api_log_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportQuery) GetFile() *ImportFile {
@@ -2098,7 +1997,7 @@ type CheckImportResponse struct {
 
 func (x *CheckImportResponse) Reset() {
 	*x = CheckImportResponse{}
-	mi := &file_api_log_proto_msgTypes[24]
+	mi := &file_api_log_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2009,7 @@ func (x *CheckImportResponse) String() string {
 func (*CheckImportResponse) ProtoMessage() {}
 
 func (x *CheckImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[24]
+	mi := &file_api_log_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2022,7 @@ func (x *CheckImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckImportResponse.ProtoReflect.Descriptor instead.
 func (*CheckImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{24}
+	return file_api_log_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckImportResponse) GetFiles() []*ImportCheck {
@@ -2168,7 +2067,7 @@ func (x *CheckImportResponse) GetRemainingLookups() []*ImportLookup {
 	return nil
 }
 
-// ImportCheck is what an append of the file would find.
+// ImportCheck is what an append of the file without checked_offset would find.
 type ImportCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State ImportCheck_State      `protobuf:"varint,1,opt,name=state,proto3,enum=sidelog.v1.ImportCheck_State" json:"state,omitempty"`
@@ -2181,25 +2080,12 @@ type ImportCheck struct {
 	LatestOffset *uint64 `protobuf:"varint,5,opt,name=latest_offset,json=latestOffset,proto3,oneof" json:"latest_offset,omitempty"`
 	// If the query has no digest: that of an earlier record with its sha256, which replaced it.
 	Digest []byte `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
-	// The job's latest record with the query's entry_fingerprint, or with a last_location that has that or the query's source.
-	// It is in STATE_OTHER_SOURCE and has its own digest. It is not set for STATE_SAVED, and for STATE_AMBIGUOUS only if an alias has matched.
-	// Only the importer can tell a renamed file from a further link to the saved one, so this refuses no append.
-	SameFingerprint *ImportCheck `protobuf:"bytes,7,opt,name=same_fingerprint,json=sameFingerprint,proto3" json:"same_fingerprint,omitempty"`
-	// The record has the file's bytes, and the group has not stored the file's ID for it. An append does
-	// that in STATE_SAVED, and ImportQuery.add_id_at_offset also in STATE_OTHER_SOURCE.
+	// In STATE_SAVED: the group has not stored the file's ID. An append or ImportQuery.add_id_at_offset does that.
 	LacksId bool `protobuf:"varint,8,opt,name=lacks_id,json=lacksId,proto3" json:"lacks_id,omitempty"`
-	// Where an import last reported the record's file, if that has ever differed from saved_as. It needs the query's entry_fingerprint.
-	LastLocation *ImportLocation `protobuf:"bytes,10,opt,name=last_location,json=lastLocation,proto3" json:"last_location,omitempty"`
-	// The record has the file's bytes, and another last location. An importer that reports
-	// the file as saved first stores its location, with ImportQuery.add_id_at_offset.
-	LacksLocation bool `protobuf:"varint,11,opt,name=lacks_location,json=lacksLocation,proto3" json:"lacks_location,omitempty"`
-	// In STATE_OTHER_SOURCE: the offset of the record's latest correction, if that has other bytes.
-	// An append with this corrects_offset saves the file again.
-	SupersededByOffset *uint64 `protobuf:"varint,12,opt,name=superseded_by_offset,json=supersededByOffset,proto3,oneof" json:"superseded_by_offset,omitempty"`
 	// With returns_records: the job's latest record with the file's ID, with its source, with its name and
 	// no source (any source, if the file has none) and with its listed_path; the record at corrects_offset; and
 	// the current record of each of their files. They are complete below status.next_offset.
-	// If the query has a digest, also the records from cluster version 1 with it and with the file's name or an end of its source.
+	// If the query has a digest, also the records that only their key identifies, with it and with the file's name or an end of its source.
 	Matches       []*ImportRecord `protobuf:"bytes,13,rep,name=matches,proto3" json:"matches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2207,7 +2093,7 @@ type ImportCheck struct {
 
 func (x *ImportCheck) Reset() {
 	*x = ImportCheck{}
-	mi := &file_api_log_proto_msgTypes[25]
+	mi := &file_api_log_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2105,7 @@ func (x *ImportCheck) String() string {
 func (*ImportCheck) ProtoMessage() {}
 
 func (x *ImportCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[25]
+	mi := &file_api_log_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2118,7 @@ func (x *ImportCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCheck.ProtoReflect.Descriptor instead.
 func (*ImportCheck) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{25}
+	return file_api_log_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ImportCheck) GetState() ImportCheck_State {
@@ -2277,39 +2163,11 @@ func (x *ImportCheck) GetDigest() []byte {
 	return nil
 }
 
-func (x *ImportCheck) GetSameFingerprint() *ImportCheck {
-	if x != nil {
-		return x.SameFingerprint
-	}
-	return nil
-}
-
 func (x *ImportCheck) GetLacksId() bool {
 	if x != nil {
 		return x.LacksId
 	}
 	return false
-}
-
-func (x *ImportCheck) GetLastLocation() *ImportLocation {
-	if x != nil {
-		return x.LastLocation
-	}
-	return nil
-}
-
-func (x *ImportCheck) GetLacksLocation() bool {
-	if x != nil {
-		return x.LacksLocation
-	}
-	return false
-}
-
-func (x *ImportCheck) GetSupersededByOffset() uint64 {
-	if x != nil && x.SupersededByOffset != nil {
-		return *x.SupersededByOffset
-	}
-	return 0
 }
 
 func (x *ImportCheck) GetMatches() []*ImportRecord {
@@ -2331,7 +2189,7 @@ type LookupStreamRequest struct {
 
 func (x *LookupStreamRequest) Reset() {
 	*x = LookupStreamRequest{}
-	mi := &file_api_log_proto_msgTypes[26]
+	mi := &file_api_log_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2343,7 +2201,7 @@ func (x *LookupStreamRequest) String() string {
 func (*LookupStreamRequest) ProtoMessage() {}
 
 func (x *LookupStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[26]
+	mi := &file_api_log_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2356,7 +2214,7 @@ func (x *LookupStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupStreamRequest.ProtoReflect.Descriptor instead.
 func (*LookupStreamRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{26}
+	return file_api_log_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LookupStreamRequest) GetGroup() string {
@@ -2401,7 +2259,7 @@ type LookupStreamResponse struct {
 
 func (x *LookupStreamResponse) Reset() {
 	*x = LookupStreamResponse{}
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2413,7 +2271,7 @@ func (x *LookupStreamResponse) String() string {
 func (*LookupStreamResponse) ProtoMessage() {}
 
 func (x *LookupStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[27]
+	mi := &file_api_log_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2426,7 +2284,7 @@ func (x *LookupStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupStreamResponse.ProtoReflect.Descriptor instead.
 func (*LookupStreamResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{27}
+	return file_api_log_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupStreamResponse) GetLastRun() *StreamRun {
@@ -2462,7 +2320,7 @@ type ListKeysRequest struct {
 
 func (x *ListKeysRequest) Reset() {
 	*x = ListKeysRequest{}
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2474,7 +2332,7 @@ func (x *ListKeysRequest) String() string {
 func (*ListKeysRequest) ProtoMessage() {}
 
 func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[28]
+	mi := &file_api_log_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2487,7 +2345,7 @@ func (x *ListKeysRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysRequest.ProtoReflect.Descriptor instead.
 func (*ListKeysRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{28}
+	return file_api_log_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListKeysRequest) GetGroup() string {
@@ -2540,7 +2398,7 @@ type ListKeysResponse struct {
 
 func (x *ListKeysResponse) Reset() {
 	*x = ListKeysResponse{}
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2410,7 @@ func (x *ListKeysResponse) String() string {
 func (*ListKeysResponse) ProtoMessage() {}
 
 func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[29]
+	mi := &file_api_log_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2423,7 @@ func (x *ListKeysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListKeysResponse.ProtoReflect.Descriptor instead.
 func (*ListKeysResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{29}
+	return file_api_log_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListKeysResponse) GetKeys() []*SavedKey {
@@ -2651,7 +2509,7 @@ type LeaderHistory struct {
 
 func (x *LeaderHistory) Reset() {
 	*x = LeaderHistory{}
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2521,7 @@ func (x *LeaderHistory) String() string {
 func (*LeaderHistory) ProtoMessage() {}
 
 func (x *LeaderHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[30]
+	mi := &file_api_log_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2534,7 @@ func (x *LeaderHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderHistory.ProtoReflect.Descriptor instead.
 func (*LeaderHistory) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{30}
+	return file_api_log_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LeaderHistory) GetFirstOffsets() []uint64 {
@@ -2713,7 +2571,7 @@ type KeptLog struct {
 
 func (x *KeptLog) Reset() {
 	*x = KeptLog{}
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2583,7 @@ func (x *KeptLog) String() string {
 func (*KeptLog) ProtoMessage() {}
 
 func (x *KeptLog) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[31]
+	mi := &file_api_log_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2596,7 @@ func (x *KeptLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptLog.ProtoReflect.Descriptor instead.
 func (*KeptLog) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{31}
+	return file_api_log_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *KeptLog) GetGroupId() uint64 {
@@ -2802,7 +2660,7 @@ type SavedKey struct {
 
 func (x *SavedKey) Reset() {
 	*x = SavedKey{}
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2672,7 @@ func (x *SavedKey) String() string {
 func (*SavedKey) ProtoMessage() {}
 
 func (x *SavedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[32]
+	mi := &file_api_log_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2827,7 +2685,7 @@ func (x *SavedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SavedKey.ProtoReflect.Descriptor instead.
 func (*SavedKey) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{32}
+	return file_api_log_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SavedKey) GetSequence() uint64 {
@@ -2868,7 +2726,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +2738,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[33]
+	mi := &file_api_log_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +2751,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{33}
+	return file_api_log_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Record) GetOffset() uint64 {
@@ -2986,7 +2844,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +2856,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[34]
+	mi := &file_api_log_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +2869,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{34}
+	return file_api_log_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadRequest) GetGroup() string {
@@ -3077,7 +2935,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +2947,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[35]
+	mi := &file_api_log_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +2960,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{35}
+	return file_api_log_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReadResponse) GetGroupId() uint64 {
@@ -3153,7 +3011,7 @@ type FindOffsetRequest struct {
 
 func (x *FindOffsetRequest) Reset() {
 	*x = FindOffsetRequest{}
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3165,7 +3023,7 @@ func (x *FindOffsetRequest) String() string {
 func (*FindOffsetRequest) ProtoMessage() {}
 
 func (x *FindOffsetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[36]
+	mi := &file_api_log_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3178,7 +3036,7 @@ func (x *FindOffsetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOffsetRequest.ProtoReflect.Descriptor instead.
 func (*FindOffsetRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{36}
+	return file_api_log_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FindOffsetRequest) GetGroup() string {
@@ -3230,7 +3088,7 @@ type FindOffsetResponse struct {
 
 func (x *FindOffsetResponse) Reset() {
 	*x = FindOffsetResponse{}
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3242,7 +3100,7 @@ func (x *FindOffsetResponse) String() string {
 func (*FindOffsetResponse) ProtoMessage() {}
 
 func (x *FindOffsetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[37]
+	mi := &file_api_log_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3255,7 +3113,7 @@ func (x *FindOffsetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOffsetResponse.ProtoReflect.Descriptor instead.
 func (*FindOffsetResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{37}
+	return file_api_log_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindOffsetResponse) GetGroupId() uint64 {
@@ -3301,7 +3159,7 @@ type ReadRecordRequest struct {
 
 func (x *ReadRecordRequest) Reset() {
 	*x = ReadRecordRequest{}
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3171,7 @@ func (x *ReadRecordRequest) String() string {
 func (*ReadRecordRequest) ProtoMessage() {}
 
 func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[38]
+	mi := &file_api_log_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3184,7 @@ func (x *ReadRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordRequest.ProtoReflect.Descriptor instead.
 func (*ReadRecordRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{38}
+	return file_api_log_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReadRecordRequest) GetGroup() string {
@@ -3384,7 +3242,7 @@ type ReadRecordResponse struct {
 
 func (x *ReadRecordResponse) Reset() {
 	*x = ReadRecordResponse{}
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3254,7 @@ func (x *ReadRecordResponse) String() string {
 func (*ReadRecordResponse) ProtoMessage() {}
 
 func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3267,7 @@ func (x *ReadRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRecordResponse.ProtoReflect.Descriptor instead.
 func (*ReadRecordResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{39}
+	return file_api_log_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadRecordResponse) GetRecord() *Record {
@@ -3444,7 +3302,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +3314,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3327,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{40}
+	return file_api_log_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SubscribeRequest) GetAdd() []*ReadRequest {
@@ -3496,7 +3354,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3366,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3379,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{41}
+	return file_api_log_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SubscribeEvent {
@@ -3545,7 +3403,7 @@ type SubscribeEvent struct {
 
 func (x *SubscribeEvent) Reset() {
 	*x = SubscribeEvent{}
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3557,7 +3415,7 @@ func (x *SubscribeEvent) String() string {
 func (*SubscribeEvent) ProtoMessage() {}
 
 func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3570,7 +3428,7 @@ func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEvent.ProtoReflect.Descriptor instead.
 func (*SubscribeEvent) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{42}
+	return file_api_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SubscribeEvent) GetGroup() string {
@@ -3628,7 +3486,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3640,7 +3498,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3653,7 +3511,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{43}
+	return file_api_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CommandRequest) GetGroup() string {
@@ -3834,7 +3692,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3704,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3717,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{44}
+	return file_api_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Restore) GetId() []byte {
@@ -3902,7 +3760,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3914,7 +3772,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3927,7 +3785,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{45}
+	return file_api_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RestoreStatus) GetId() []byte {
@@ -3962,7 +3820,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +3832,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +3845,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{46}
+	return file_api_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Skip) GetToOffset() uint64 {
@@ -4008,7 +3866,7 @@ type Truncate struct {
 
 func (x *Truncate) Reset() {
 	*x = Truncate{}
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +3878,7 @@ func (x *Truncate) String() string {
 func (*Truncate) ProtoMessage() {}
 
 func (x *Truncate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4033,7 +3891,7 @@ func (x *Truncate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Truncate.ProtoReflect.Descriptor instead.
 func (*Truncate) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{47}
+	return file_api_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Truncate) GetBeforeOffset() uint64 {
@@ -4067,7 +3925,7 @@ type SetCursor struct {
 
 func (x *SetCursor) Reset() {
 	*x = SetCursor{}
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4079,7 +3937,7 @@ func (x *SetCursor) String() string {
 func (*SetCursor) ProtoMessage() {}
 
 func (x *SetCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4092,7 +3950,7 @@ func (x *SetCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursor.ProtoReflect.Descriptor instead.
 func (*SetCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{48}
+	return file_api_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetCursor) GetName() string {
@@ -4132,7 +3990,7 @@ type DeleteCursor struct {
 
 func (x *DeleteCursor) Reset() {
 	*x = DeleteCursor{}
-	mi := &file_api_log_proto_msgTypes[49]
+	mi := &file_api_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4144,7 +4002,7 @@ func (x *DeleteCursor) String() string {
 func (*DeleteCursor) ProtoMessage() {}
 
 func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[49]
+	mi := &file_api_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4157,7 +4015,7 @@ func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursor.ProtoReflect.Descriptor instead.
 func (*DeleteCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{49}
+	return file_api_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DeleteCursor) GetName() string {
@@ -4181,7 +4039,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_log_proto_msgTypes[50]
+	mi := &file_api_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4193,7 +4051,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[50]
+	mi := &file_api_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4206,7 +4064,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{50}
+	return file_api_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -4234,7 +4092,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_api_log_proto_msgTypes[51]
+	mi := &file_api_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4246,7 +4104,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[51]
+	mi := &file_api_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4259,7 +4117,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{51}
+	return file_api_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -4292,7 +4150,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_log_proto_msgTypes[52]
+	mi := &file_api_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4162,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[52]
+	mi := &file_api_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4175,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{52}
+	return file_api_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Retention) GetUseClusterDefault() bool {
@@ -4366,7 +4224,7 @@ type GetGroupRequest struct {
 
 func (x *GetGroupRequest) Reset() {
 	*x = GetGroupRequest{}
-	mi := &file_api_log_proto_msgTypes[53]
+	mi := &file_api_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4378,7 +4236,7 @@ func (x *GetGroupRequest) String() string {
 func (*GetGroupRequest) ProtoMessage() {}
 
 func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[53]
+	mi := &file_api_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4391,7 +4249,7 @@ func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{53}
+	return file_api_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetGroupRequest) GetGroup() string {
@@ -4425,7 +4283,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_api_log_proto_msgTypes[54]
+	mi := &file_api_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4437,7 +4295,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[54]
+	mi := &file_api_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4450,7 +4308,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{54}
+	return file_api_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Cursor) GetName() string {
@@ -4507,7 +4365,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_log_proto_msgTypes[55]
+	mi := &file_api_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4519,7 +4377,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[55]
+	mi := &file_api_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4532,7 +4390,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{55}
+	return file_api_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -4719,7 +4577,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\x12+\n" +
 	"\x11previous_sequence\x18\x04 \x01(\x04R\x10previousSequence\x12\x1d\n" +
 	"\n" +
-	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\x8d\x05\n" +
+	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\xe5\x04\n" +
 	"\rAppendOptions\x120\n" +
 	"\bproducer\x18\x01 \x01(\v2\x14.sidelog.v1.ProducerR\bproducer\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12,\n" +
@@ -4731,49 +4589,43 @@ const file_api_log_proto_rawDesc = "" +
 	"\vimport_file\x18\v \x01(\v2\x16.sidelog.v1.ImportFileR\n" +
 	"importFile\x122\n" +
 	"\x06stream\x18\f \x01(\v2\x1a.sidelog.v1.StreamPositionR\x06stream\x126\n" +
-	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01\x12,\n" +
-	"\x12refuse_if_restored\x18\x0e \x01(\bR\x10refuseIfRestored\x12*\n" +
+	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01\x12*\n" +
 	"\x0echecked_offset\x18\x0f \x01(\x04H\x03R\rcheckedOffset\x88\x01\x01\x120\n" +
 	"\x14has_unchecked_digest\x18\x10 \x01(\bR\x12hasUncheckedDigestB\x12\n" +
 	"\x10_expected_offsetB\x19\n" +
 	"\x17_snapshot_covers_beforeB\x18\n" +
 	"\x16_restored_time_unix_msB\x11\n" +
-	"\x0f_checked_offset\"\xb2\x05\n" +
+	"\x0f_checked_offsetJ\x04\b\x0e\x10\x0f\"\xb2\x05\n" +
 	"\n" +
 	"ImportFile\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
-	"\x04copy\x18\x02 \x01(\rR\x04copy\x12\x16\n" +
-	"\x06source\x18\x03 \x01(\fR\x06source\x12\x18\n" +
-	"\aaliases\x18\x04 \x03(\fR\aaliases\x12\x1f\n" +
-	"\vshares_name\x18\x05 \x01(\bR\n" +
-	"sharesName\x12,\n" +
-	"\x0fcorrects_offset\x18\x06 \x01(\x04H\x00R\x0ecorrectsOffset\x88\x01\x01\x12\x1c\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1c\n" +
 	"\n" +
 	"name_is_id\x18\a \x01(\bR\bnameIsId\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\fR\x06source\x12\x1f\n" +
+	"\vlisted_path\x18\v \x01(\fR\n" +
+	"listedPath\x12,\n" +
+	"\x0fcorrects_offset\x18\x06 \x01(\x04H\x00R\x0ecorrectsOffset\x88\x01\x01\x12\x16\n" +
 	"\x06sha256\x18\b \x01(\fR\x06sha256\x12\"\n" +
 	"\n" +
-	"size_bytes\x18\t \x01(\x04H\x01R\tsizeBytes\x88\x01\x01\x12 \n" +
-	"\vfingerprint\x18\n" +
-	" \x01(\x06R\vfingerprint\x12\x1f\n" +
-	"\vlisted_path\x18\v \x01(\fR\n" +
-	"listedPath\x12#\n" +
-	"\rrelative_path\x18\f \x01(\fR\frelativePath\x12%\n" +
+	"size_bytes\x18\t \x01(\x04H\x01R\tsizeBytes\x88\x01\x01\x12%\n" +
 	"\x0esource_version\x18\r \x01(\x06R\rsourceVersion\x12\x15\n" +
-	"\x06run_id\x18\x0e \x01(\x06R\x05runId\x12+\n" +
+	"\x06run_id\x18\x0e \x01(\x06R\x05runId\x12,\n" +
+	"\x0foriginal_offset\x18\x12 \x01(\x04H\x02R\x0eoriginalOffset\x88\x01\x01\x12\x12\n" +
+	"\x04copy\x18\x02 \x01(\rR\x04copy\x12\x18\n" +
+	"\aaliases\x18\x04 \x03(\fR\aaliases\x12\x1f\n" +
+	"\vshares_name\x18\x05 \x01(\bR\n" +
+	"sharesName\x12 \n" +
+	"\vfingerprint\x18\n" +
+	" \x01(\x06R\vfingerprint\x12#\n" +
+	"\rrelative_path\x18\f \x01(\fR\frelativePath\x12+\n" +
 	"\x11entry_fingerprint\x18\x0f \x01(\x06R\x10entryFingerprint\x12$\n" +
 	"\x0ehas_hard_links\x18\x10 \x01(\bR\fhasHardLinks\x12\x1d\n" +
 	"\n" +
-	"link_index\x18\x11 \x01(\rR\tlinkIndex\x12,\n" +
-	"\x0foriginal_offset\x18\x12 \x01(\x04H\x02R\x0eoriginalOffset\x88\x01\x01\x12$\n" +
+	"link_index\x18\x11 \x01(\rR\tlinkIndex\x12$\n" +
 	"\x0efile_system_id\x18\x13 \x01(\x06R\ffileSystemIdB\x12\n" +
 	"\x10_corrects_offsetB\r\n" +
 	"\v_size_bytesB\x12\n" +
-	"\x10_original_offset\"\x9d\x01\n" +
-	"\x0eImportLocation\x12\x16\n" +
-	"\x06source\x18\x01 \x01(\fR\x06source\x12 \n" +
-	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12+\n" +
-	"\x11entry_fingerprint\x18\x03 \x01(\x06R\x10entryFingerprint\x12$\n" +
-	"\x0efile_system_id\x18\x04 \x01(\x06R\ffileSystemId\"m\n" +
+	"\x10_original_offset\"m\n" +
 	"\x0eStreamPosition\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12'\n" +
 	"\x0fprevious_digest\x18\x02 \x01(\fR\x0epreviousDigest\x12\x16\n" +
@@ -4855,15 +4707,14 @@ const file_api_log_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\fR\x06source\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12!\n" +
-	"\fmax_sequence\x18\x04 \x01(\x04R\vmaxSequence\"\xf1\x01\n" +
+	"\fmax_sequence\x18\x04 \x01(\x04R\vmaxSequence\"\xdc\x01\n" +
 	"\fImportRecord\x122\n" +
 	"\x06result\x18\x01 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x12*\n" +
 	"\x04file\x18\x02 \x01(\v2\x16.sidelog.v1.ImportFileR\x04file\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12 \n" +
 	"\ftime_unix_ms\x18\x04 \x01(\x03R\n" +
-	"timeUnixMs\x12\x19\n" +
-	"\badded_id\x18\x05 \x01(\fR\aaddedId\x12,\n" +
-	"\x12has_other_metadata\x18\x06 \x01(\bR\x10hasOtherMetadata\"\x86\x02\n" +
+	"timeUnixMs\x12,\n" +
+	"\x12has_other_metadata\x18\x06 \x01(\bR\x10hasOtherMetadataJ\x04\b\x05\x10\x06\"\x86\x02\n" +
 	"\vImportQuery\x12*\n" +
 	"\x04file\x18\x01 \x01(\v2\x16.sidelog.v1.ImportFileR\x04file\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1a\n" +
@@ -4880,30 +4731,23 @@ const file_api_log_proto_rawDesc = "" +
 	"\n" +
 	"candidates\x18\x05 \x03(\v2\x18.sidelog.v1.ImportRecordR\n" +
 	"candidates\x12E\n" +
-	"\x11remaining_lookups\x18\x06 \x03(\v2\x18.sidelog.v1.ImportLookupR\x10remainingLookups\"\xea\x05\n" +
+	"\x11remaining_lookups\x18\x06 \x03(\v2\x18.sidelog.v1.ImportLookupR\x10remainingLookups\"\xe7\x03\n" +
 	"\vImportCheck\x123\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1d.sidelog.v1.ImportCheck.StateR\x05state\x122\n" +
 	"\x06result\x18\x02 \x01(\v2\x1a.sidelog.v1.AppendResponseR\x06result\x121\n" +
 	"\bsaved_as\x18\x03 \x01(\v2\x16.sidelog.v1.ImportFileR\asavedAs\x12\x16\n" +
 	"\x06reason\x18\x04 \x01(\tR\x06reason\x12(\n" +
 	"\rlatest_offset\x18\x05 \x01(\x04H\x00R\flatestOffset\x88\x01\x01\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\fR\x06digest\x12B\n" +
-	"\x10same_fingerprint\x18\a \x01(\v2\x17.sidelog.v1.ImportCheckR\x0fsameFingerprint\x12\x19\n" +
-	"\blacks_id\x18\b \x01(\bR\alacksId\x12?\n" +
-	"\rlast_location\x18\n" +
-	" \x01(\v2\x1a.sidelog.v1.ImportLocationR\flastLocation\x12%\n" +
-	"\x0elacks_location\x18\v \x01(\bR\rlacksLocation\x125\n" +
-	"\x14superseded_by_offset\x18\f \x01(\x04H\x01R\x12supersededByOffset\x88\x01\x01\x122\n" +
-	"\amatches\x18\r \x03(\v2\x18.sidelog.v1.ImportRecordR\amatches\"\x87\x01\n" +
+	"\x06digest\x18\x06 \x01(\fR\x06digest\x12\x19\n" +
+	"\blacks_id\x18\b \x01(\bR\alacksId\x122\n" +
+	"\amatches\x18\r \x03(\v2\x18.sidelog.v1.ImportRecordR\amatches\"u\n" +
 	"\x05State\x12\x11\n" +
 	"\rSTATE_MISSING\x10\x00\x12\x0f\n" +
 	"\vSTATE_SAVED\x10\x01\x12\x19\n" +
 	"\x15STATE_DIGEST_REQUIRED\x10\x02\x12\x12\n" +
 	"\x0eSTATE_CONFLICT\x10\x03\x12\x13\n" +
-	"\x0fSTATE_AMBIGUOUS\x10\x04\x12\x16\n" +
-	"\x12STATE_OTHER_SOURCE\x10\x05B\x10\n" +
-	"\x0e_latest_offsetB\x17\n" +
-	"\x15_superseded_by_offset\"\x95\x01\n" +
+	"\x0fSTATE_AMBIGUOUS\x10\x04\"\x04\b\x05\x10\x05B\x10\n" +
+	"\x0e_latest_offsetJ\x04\b\a\x10\bJ\x04\b\t\x10\r\"\x95\x01\n" +
 	"\x13LookupStreamRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12'\n" +
@@ -5142,7 +4986,7 @@ func file_api_log_proto_rawDescGZIP() []byte {
 }
 
 var file_api_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_api_log_proto_goTypes = []any{
 	(Consistency)(0),             // 0: sidelog.v1.Consistency
 	(ImportCheck_State)(0),       // 1: sidelog.v1.ImportCheck.State
@@ -5150,155 +4994,152 @@ var file_api_log_proto_goTypes = []any{
 	(*Producer)(nil),             // 3: sidelog.v1.Producer
 	(*AppendOptions)(nil),        // 4: sidelog.v1.AppendOptions
 	(*ImportFile)(nil),           // 5: sidelog.v1.ImportFile
-	(*ImportLocation)(nil),       // 6: sidelog.v1.ImportLocation
-	(*StreamPosition)(nil),       // 7: sidelog.v1.StreamPosition
-	(*StreamRun)(nil),            // 8: sidelog.v1.StreamRun
-	(*AppendRequest)(nil),        // 9: sidelog.v1.AppendRequest
-	(*AppendResponse)(nil),       // 10: sidelog.v1.AppendResponse
-	(*AppendRequests)(nil),       // 11: sidelog.v1.AppendRequests
-	(*AppendResponses)(nil),      // 12: sidelog.v1.AppendResponses
-	(*UploadRequest)(nil),        // 13: sidelog.v1.UploadRequest
-	(*UploadHeader)(nil),         // 14: sidelog.v1.UploadHeader
-	(*UploadFinish)(nil),         // 15: sidelog.v1.UploadFinish
-	(*UploadCommit)(nil),         // 16: sidelog.v1.UploadCommit
-	(*UploadResponse)(nil),       // 17: sidelog.v1.UploadResponse
-	(*UploadReady)(nil),          // 18: sidelog.v1.UploadReady
-	(*UploadStaged)(nil),         // 19: sidelog.v1.UploadStaged
-	(*LookupKeyRequest)(nil),     // 20: sidelog.v1.LookupKeyRequest
-	(*LookupKeyResponse)(nil),    // 21: sidelog.v1.LookupKeyResponse
-	(*CheckImportRequest)(nil),   // 22: sidelog.v1.CheckImportRequest
-	(*ImportLookup)(nil),         // 23: sidelog.v1.ImportLookup
-	(*ImportRecord)(nil),         // 24: sidelog.v1.ImportRecord
-	(*ImportQuery)(nil),          // 25: sidelog.v1.ImportQuery
-	(*CheckImportResponse)(nil),  // 26: sidelog.v1.CheckImportResponse
-	(*ImportCheck)(nil),          // 27: sidelog.v1.ImportCheck
-	(*LookupStreamRequest)(nil),  // 28: sidelog.v1.LookupStreamRequest
-	(*LookupStreamResponse)(nil), // 29: sidelog.v1.LookupStreamResponse
-	(*ListKeysRequest)(nil),      // 30: sidelog.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),     // 31: sidelog.v1.ListKeysResponse
-	(*LeaderHistory)(nil),        // 32: sidelog.v1.LeaderHistory
-	(*KeptLog)(nil),              // 33: sidelog.v1.KeptLog
-	(*SavedKey)(nil),             // 34: sidelog.v1.SavedKey
-	(*Record)(nil),               // 35: sidelog.v1.Record
-	(*ReadRequest)(nil),          // 36: sidelog.v1.ReadRequest
-	(*ReadResponse)(nil),         // 37: sidelog.v1.ReadResponse
-	(*FindOffsetRequest)(nil),    // 38: sidelog.v1.FindOffsetRequest
-	(*FindOffsetResponse)(nil),   // 39: sidelog.v1.FindOffsetResponse
-	(*ReadRecordRequest)(nil),    // 40: sidelog.v1.ReadRecordRequest
-	(*ReadRecordResponse)(nil),   // 41: sidelog.v1.ReadRecordResponse
-	(*SubscribeRequest)(nil),     // 42: sidelog.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),    // 43: sidelog.v1.SubscribeResponse
-	(*SubscribeEvent)(nil),       // 44: sidelog.v1.SubscribeEvent
-	(*CommandRequest)(nil),       // 45: sidelog.v1.CommandRequest
-	(*Restore)(nil),              // 46: sidelog.v1.Restore
-	(*RestoreStatus)(nil),        // 47: sidelog.v1.RestoreStatus
-	(*Skip)(nil),                 // 48: sidelog.v1.Skip
-	(*Truncate)(nil),             // 49: sidelog.v1.Truncate
-	(*SetCursor)(nil),            // 50: sidelog.v1.SetCursor
-	(*DeleteCursor)(nil),         // 51: sidelog.v1.DeleteCursor
-	(*Fence)(nil),                // 52: sidelog.v1.Fence
-	(*Seal)(nil),                 // 53: sidelog.v1.Seal
-	(*Retention)(nil),            // 54: sidelog.v1.Retention
-	(*GetGroupRequest)(nil),      // 55: sidelog.v1.GetGroupRequest
-	(*Cursor)(nil),               // 56: sidelog.v1.Cursor
-	(*GroupStatus)(nil),          // 57: sidelog.v1.GroupStatus
-	nil,                          // 58: sidelog.v1.KeptLog.EndOffsetsByTermEntry
-	(*Error)(nil),                // 59: sidelog.v1.Error
-	(*Snapshot)(nil),             // 60: sidelog.v1.Snapshot
+	(*StreamPosition)(nil),       // 6: sidelog.v1.StreamPosition
+	(*StreamRun)(nil),            // 7: sidelog.v1.StreamRun
+	(*AppendRequest)(nil),        // 8: sidelog.v1.AppendRequest
+	(*AppendResponse)(nil),       // 9: sidelog.v1.AppendResponse
+	(*AppendRequests)(nil),       // 10: sidelog.v1.AppendRequests
+	(*AppendResponses)(nil),      // 11: sidelog.v1.AppendResponses
+	(*UploadRequest)(nil),        // 12: sidelog.v1.UploadRequest
+	(*UploadHeader)(nil),         // 13: sidelog.v1.UploadHeader
+	(*UploadFinish)(nil),         // 14: sidelog.v1.UploadFinish
+	(*UploadCommit)(nil),         // 15: sidelog.v1.UploadCommit
+	(*UploadResponse)(nil),       // 16: sidelog.v1.UploadResponse
+	(*UploadReady)(nil),          // 17: sidelog.v1.UploadReady
+	(*UploadStaged)(nil),         // 18: sidelog.v1.UploadStaged
+	(*LookupKeyRequest)(nil),     // 19: sidelog.v1.LookupKeyRequest
+	(*LookupKeyResponse)(nil),    // 20: sidelog.v1.LookupKeyResponse
+	(*CheckImportRequest)(nil),   // 21: sidelog.v1.CheckImportRequest
+	(*ImportLookup)(nil),         // 22: sidelog.v1.ImportLookup
+	(*ImportRecord)(nil),         // 23: sidelog.v1.ImportRecord
+	(*ImportQuery)(nil),          // 24: sidelog.v1.ImportQuery
+	(*CheckImportResponse)(nil),  // 25: sidelog.v1.CheckImportResponse
+	(*ImportCheck)(nil),          // 26: sidelog.v1.ImportCheck
+	(*LookupStreamRequest)(nil),  // 27: sidelog.v1.LookupStreamRequest
+	(*LookupStreamResponse)(nil), // 28: sidelog.v1.LookupStreamResponse
+	(*ListKeysRequest)(nil),      // 29: sidelog.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),     // 30: sidelog.v1.ListKeysResponse
+	(*LeaderHistory)(nil),        // 31: sidelog.v1.LeaderHistory
+	(*KeptLog)(nil),              // 32: sidelog.v1.KeptLog
+	(*SavedKey)(nil),             // 33: sidelog.v1.SavedKey
+	(*Record)(nil),               // 34: sidelog.v1.Record
+	(*ReadRequest)(nil),          // 35: sidelog.v1.ReadRequest
+	(*ReadResponse)(nil),         // 36: sidelog.v1.ReadResponse
+	(*FindOffsetRequest)(nil),    // 37: sidelog.v1.FindOffsetRequest
+	(*FindOffsetResponse)(nil),   // 38: sidelog.v1.FindOffsetResponse
+	(*ReadRecordRequest)(nil),    // 39: sidelog.v1.ReadRecordRequest
+	(*ReadRecordResponse)(nil),   // 40: sidelog.v1.ReadRecordResponse
+	(*SubscribeRequest)(nil),     // 41: sidelog.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 42: sidelog.v1.SubscribeResponse
+	(*SubscribeEvent)(nil),       // 43: sidelog.v1.SubscribeEvent
+	(*CommandRequest)(nil),       // 44: sidelog.v1.CommandRequest
+	(*Restore)(nil),              // 45: sidelog.v1.Restore
+	(*RestoreStatus)(nil),        // 46: sidelog.v1.RestoreStatus
+	(*Skip)(nil),                 // 47: sidelog.v1.Skip
+	(*Truncate)(nil),             // 48: sidelog.v1.Truncate
+	(*SetCursor)(nil),            // 49: sidelog.v1.SetCursor
+	(*DeleteCursor)(nil),         // 50: sidelog.v1.DeleteCursor
+	(*Fence)(nil),                // 51: sidelog.v1.Fence
+	(*Seal)(nil),                 // 52: sidelog.v1.Seal
+	(*Retention)(nil),            // 53: sidelog.v1.Retention
+	(*GetGroupRequest)(nil),      // 54: sidelog.v1.GetGroupRequest
+	(*Cursor)(nil),               // 55: sidelog.v1.Cursor
+	(*GroupStatus)(nil),          // 56: sidelog.v1.GroupStatus
+	nil,                          // 57: sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	(*Error)(nil),                // 58: sidelog.v1.Error
+	(*Snapshot)(nil),             // 59: sidelog.v1.Snapshot
 }
 var file_api_log_proto_depIdxs = []int32{
 	3,  // 0: sidelog.v1.AppendOptions.producer:type_name -> sidelog.v1.Producer
 	5,  // 1: sidelog.v1.AppendOptions.import_file:type_name -> sidelog.v1.ImportFile
-	7,  // 2: sidelog.v1.AppendOptions.stream:type_name -> sidelog.v1.StreamPosition
+	6,  // 2: sidelog.v1.AppendOptions.stream:type_name -> sidelog.v1.StreamPosition
 	2,  // 3: sidelog.v1.AppendRequest.records:type_name -> sidelog.v1.NewRecord
 	4,  // 4: sidelog.v1.AppendRequest.options:type_name -> sidelog.v1.AppendOptions
-	59, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
-	9,  // 6: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
-	10, // 7: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
-	14, // 8: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
-	15, // 9: sidelog.v1.UploadRequest.finish:type_name -> sidelog.v1.UploadFinish
-	16, // 10: sidelog.v1.UploadRequest.commit:type_name -> sidelog.v1.UploadCommit
+	58, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
+	8,  // 6: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
+	9,  // 7: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
+	13, // 8: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
+	14, // 9: sidelog.v1.UploadRequest.finish:type_name -> sidelog.v1.UploadFinish
+	15, // 10: sidelog.v1.UploadRequest.commit:type_name -> sidelog.v1.UploadCommit
 	4,  // 11: sidelog.v1.UploadHeader.options:type_name -> sidelog.v1.AppendOptions
-	18, // 12: sidelog.v1.UploadResponse.ready:type_name -> sidelog.v1.UploadReady
-	19, // 13: sidelog.v1.UploadResponse.staged:type_name -> sidelog.v1.UploadStaged
-	10, // 14: sidelog.v1.UploadResponse.result:type_name -> sidelog.v1.AppendResponse
-	10, // 15: sidelog.v1.LookupKeyResponse.result:type_name -> sidelog.v1.AppendResponse
-	25, // 16: sidelog.v1.CheckImportRequest.files:type_name -> sidelog.v1.ImportQuery
-	23, // 17: sidelog.v1.CheckImportRequest.lookups:type_name -> sidelog.v1.ImportLookup
-	10, // 18: sidelog.v1.ImportRecord.result:type_name -> sidelog.v1.AppendResponse
+	17, // 12: sidelog.v1.UploadResponse.ready:type_name -> sidelog.v1.UploadReady
+	18, // 13: sidelog.v1.UploadResponse.staged:type_name -> sidelog.v1.UploadStaged
+	9,  // 14: sidelog.v1.UploadResponse.result:type_name -> sidelog.v1.AppendResponse
+	9,  // 15: sidelog.v1.LookupKeyResponse.result:type_name -> sidelog.v1.AppendResponse
+	24, // 16: sidelog.v1.CheckImportRequest.files:type_name -> sidelog.v1.ImportQuery
+	22, // 17: sidelog.v1.CheckImportRequest.lookups:type_name -> sidelog.v1.ImportLookup
+	9,  // 18: sidelog.v1.ImportRecord.result:type_name -> sidelog.v1.AppendResponse
 	5,  // 19: sidelog.v1.ImportRecord.file:type_name -> sidelog.v1.ImportFile
 	5,  // 20: sidelog.v1.ImportQuery.file:type_name -> sidelog.v1.ImportFile
-	27, // 21: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
-	57, // 22: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
-	24, // 23: sidelog.v1.CheckImportResponse.candidates:type_name -> sidelog.v1.ImportRecord
-	23, // 24: sidelog.v1.CheckImportResponse.remaining_lookups:type_name -> sidelog.v1.ImportLookup
+	26, // 21: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
+	56, // 22: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
+	23, // 23: sidelog.v1.CheckImportResponse.candidates:type_name -> sidelog.v1.ImportRecord
+	22, // 24: sidelog.v1.CheckImportResponse.remaining_lookups:type_name -> sidelog.v1.ImportLookup
 	1,  // 25: sidelog.v1.ImportCheck.state:type_name -> sidelog.v1.ImportCheck.State
-	10, // 26: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
+	9,  // 26: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
 	5,  // 27: sidelog.v1.ImportCheck.saved_as:type_name -> sidelog.v1.ImportFile
-	27, // 28: sidelog.v1.ImportCheck.same_fingerprint:type_name -> sidelog.v1.ImportCheck
-	6,  // 29: sidelog.v1.ImportCheck.last_location:type_name -> sidelog.v1.ImportLocation
-	24, // 30: sidelog.v1.ImportCheck.matches:type_name -> sidelog.v1.ImportRecord
-	8,  // 31: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
-	8,  // 32: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
-	34, // 33: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
-	57, // 34: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
-	33, // 35: sidelog.v1.ListKeysResponse.kept_logs:type_name -> sidelog.v1.KeptLog
-	32, // 36: sidelog.v1.ListKeysResponse.leader_history:type_name -> sidelog.v1.LeaderHistory
-	54, // 37: sidelog.v1.ListKeysResponse.suspended_retention:type_name -> sidelog.v1.Retention
-	58, // 38: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
-	0,  // 39: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
-	35, // 40: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
-	0,  // 41: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
-	0,  // 42: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
-	35, // 43: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
-	36, // 44: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
-	44, // 45: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
-	37, // 46: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
-	59, // 47: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
-	49, // 48: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
-	50, // 49: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
-	51, // 50: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
-	52, // 51: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
-	53, // 52: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
-	54, // 53: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
-	48, // 54: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
-	46, // 55: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
-	0,  // 56: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
-	56, // 57: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
-	60, // 58: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
-	54, // 59: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
-	47, // 60: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
-	9,  // 61: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
-	11, // 62: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
-	13, // 63: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
-	20, // 64: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
-	22, // 65: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
-	28, // 66: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
-	30, // 67: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
-	36, // 68: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
-	38, // 69: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
-	40, // 70: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
-	42, // 71: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
-	45, // 72: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
-	55, // 73: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
-	10, // 74: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
-	12, // 75: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
-	17, // 76: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
-	21, // 77: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
-	26, // 78: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
-	29, // 79: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
-	31, // 80: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
-	37, // 81: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
-	39, // 82: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
-	41, // 83: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
-	43, // 84: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
-	57, // 85: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
-	57, // 86: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
-	74, // [74:87] is the sub-list for method output_type
-	61, // [61:74] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	23, // 28: sidelog.v1.ImportCheck.matches:type_name -> sidelog.v1.ImportRecord
+	7,  // 29: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
+	7,  // 30: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
+	33, // 31: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
+	56, // 32: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
+	32, // 33: sidelog.v1.ListKeysResponse.kept_logs:type_name -> sidelog.v1.KeptLog
+	31, // 34: sidelog.v1.ListKeysResponse.leader_history:type_name -> sidelog.v1.LeaderHistory
+	53, // 35: sidelog.v1.ListKeysResponse.suspended_retention:type_name -> sidelog.v1.Retention
+	57, // 36: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	0,  // 37: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
+	34, // 38: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
+	0,  // 39: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
+	0,  // 40: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
+	34, // 41: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
+	35, // 42: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
+	43, // 43: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
+	36, // 44: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
+	58, // 45: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
+	48, // 46: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
+	49, // 47: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
+	50, // 48: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
+	51, // 49: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
+	52, // 50: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
+	53, // 51: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
+	47, // 52: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
+	45, // 53: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
+	0,  // 54: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
+	55, // 55: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
+	59, // 56: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
+	53, // 57: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
+	46, // 58: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
+	8,  // 59: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
+	10, // 60: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
+	12, // 61: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
+	19, // 62: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
+	21, // 63: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
+	27, // 64: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
+	29, // 65: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
+	35, // 66: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
+	37, // 67: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
+	39, // 68: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
+	41, // 69: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
+	44, // 70: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
+	54, // 71: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
+	9,  // 72: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
+	11, // 73: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
+	16, // 74: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
+	20, // 75: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
+	25, // 76: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
+	28, // 77: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
+	30, // 78: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
+	36, // 79: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
+	38, // 80: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
+	40, // 81: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
+	42, // 82: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
+	56, // 83: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
+	56, // 84: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
+	72, // [72:85] is the sub-list for method output_type
+	59, // [59:72] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_api_log_proto_init() }
@@ -5309,23 +5150,23 @@ func file_api_log_proto_init() {
 	file_api_error_proto_init()
 	file_api_log_proto_msgTypes[2].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[3].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[11].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[10].OneofWrappers = []any{
 		(*UploadRequest_Header)(nil),
 		(*UploadRequest_Data)(nil),
 		(*UploadRequest_Finish)(nil),
 		(*UploadRequest_Commit)(nil),
 	}
-	file_api_log_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[15].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[14].OneofWrappers = []any{
 		(*UploadResponse_Ready)(nil),
 		(*UploadResponse_Staged)(nil),
 		(*UploadResponse_Result)(nil),
 	}
-	file_api_log_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[25].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[33].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[43].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[22].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[42].OneofWrappers = []any{
 		(*CommandRequest_Truncate)(nil),
 		(*CommandRequest_SetCursor)(nil),
 		(*CommandRequest_DeleteCursor)(nil),
@@ -5335,14 +5176,14 @@ func file_api_log_proto_init() {
 		(*CommandRequest_Skip)(nil),
 		(*CommandRequest_Restore)(nil),
 	}
-	file_api_log_proto_msgTypes[55].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[54].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_log_proto_rawDesc), len(file_api_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   57,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -53,7 +53,7 @@ type LogClient interface {
 	Upload(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[UploadRequest, UploadResponse], error)
 	// LookupKey finds the append that used an idempotency key.
 	LookupKey(ctx context.Context, in *LookupKeyRequest, opts ...grpc.CallOption) (*LookupKeyResponse, error)
-	// CheckImport says which files of an import are saved, missing or in conflict.
+	// CheckImport returns the saved records that concern the files of an import, or says what their appends would find.
 	CheckImport(ctx context.Context, in *CheckImportRequest, opts ...grpc.CallOption) (*CheckImportResponse, error)
 	// LookupStream says how far a stream has been appended. See StreamPosition.
 	LookupStream(ctx context.Context, in *LookupStreamRequest, opts ...grpc.CallOption) (*LookupStreamResponse, error)
@@ -247,7 +247,7 @@ type LogServer interface {
 	Upload(grpc.BidiStreamingServer[UploadRequest, UploadResponse]) error
 	// LookupKey finds the append that used an idempotency key.
 	LookupKey(context.Context, *LookupKeyRequest) (*LookupKeyResponse, error)
-	// CheckImport says which files of an import are saved, missing or in conflict.
+	// CheckImport returns the saved records that concern the files of an import, or says what their appends would find.
 	CheckImport(context.Context, *CheckImportRequest) (*CheckImportResponse, error)
 	// LookupStream says how far a stream has been appended. See StreamPosition.
 	LookupStream(context.Context, *LookupStreamRequest) (*LookupStreamResponse, error)

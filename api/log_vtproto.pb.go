@@ -84,7 +84,6 @@ func (m *AppendOptions) CloneVT() *AppendOptions {
 	r.JobId = m.JobId
 	r.ImportFile = m.ImportFile.CloneVT()
 	r.Stream = m.Stream.CloneVT()
-	r.RefuseIfRestored = m.RefuseIfRestored
 	r.HasUncheckedDigest = m.HasUncheckedDigest
 	if rhs := m.ExpectedOffset; rhs != nil {
 		tmpVal := *rhs
@@ -118,12 +117,12 @@ func (m *ImportFile) CloneVT() *ImportFile {
 		return (*ImportFile)(nil)
 	}
 	r := new(ImportFile)
-	r.Copy = m.Copy
-	r.SharesName = m.SharesName
 	r.NameIsId = m.NameIsId
-	r.Fingerprint = m.Fingerprint
 	r.SourceVersion = m.SourceVersion
 	r.RunId = m.RunId
+	r.Copy = m.Copy
+	r.SharesName = m.SharesName
+	r.Fingerprint = m.Fingerprint
 	r.EntryFingerprint = m.EntryFingerprint
 	r.HasHardLinks = m.HasHardLinks
 	r.LinkIndex = m.LinkIndex
@@ -138,14 +137,10 @@ func (m *ImportFile) CloneVT() *ImportFile {
 		copy(tmpBytes, rhs)
 		r.Source = tmpBytes
 	}
-	if rhs := m.Aliases; rhs != nil {
-		tmpContainer := make([][]byte, len(rhs))
-		for k, v := range rhs {
-			tmpBytes := make([]byte, len(v))
-			copy(tmpBytes, v)
-			tmpContainer[k] = tmpBytes
-		}
-		r.Aliases = tmpContainer
+	if rhs := m.ListedPath; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ListedPath = tmpBytes
 	}
 	if rhs := m.CorrectsOffset; rhs != nil {
 		tmpVal := *rhs
@@ -160,19 +155,23 @@ func (m *ImportFile) CloneVT() *ImportFile {
 		tmpVal := *rhs
 		r.SizeBytes = &tmpVal
 	}
-	if rhs := m.ListedPath; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.ListedPath = tmpBytes
+	if rhs := m.OriginalOffset; rhs != nil {
+		tmpVal := *rhs
+		r.OriginalOffset = &tmpVal
+	}
+	if rhs := m.Aliases; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Aliases = tmpContainer
 	}
 	if rhs := m.RelativePath; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.RelativePath = tmpBytes
-	}
-	if rhs := m.OriginalOffset; rhs != nil {
-		tmpVal := *rhs
-		r.OriginalOffset = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -182,30 +181,6 @@ func (m *ImportFile) CloneVT() *ImportFile {
 }
 
 func (m *ImportFile) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *ImportLocation) CloneVT() *ImportLocation {
-	if m == nil {
-		return (*ImportLocation)(nil)
-	}
-	r := new(ImportLocation)
-	r.Fingerprint = m.Fingerprint
-	r.EntryFingerprint = m.EntryFingerprint
-	r.FileSystemId = m.FileSystemId
-	if rhs := m.Source; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Source = tmpBytes
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ImportLocation) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -699,11 +674,6 @@ func (m *ImportRecord) CloneVT() *ImportRecord {
 		copy(tmpBytes, rhs)
 		r.Digest = tmpBytes
 	}
-	if rhs := m.AddedId; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.AddedId = tmpBytes
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -799,10 +769,7 @@ func (m *ImportCheck) CloneVT() *ImportCheck {
 	r.Result = m.Result.CloneVT()
 	r.SavedAs = m.SavedAs.CloneVT()
 	r.Reason = m.Reason
-	r.SameFingerprint = m.SameFingerprint.CloneVT()
 	r.LacksId = m.LacksId
-	r.LastLocation = m.LastLocation.CloneVT()
-	r.LacksLocation = m.LacksLocation
 	if rhs := m.LatestOffset; rhs != nil {
 		tmpVal := *rhs
 		r.LatestOffset = &tmpVal
@@ -811,10 +778,6 @@ func (m *ImportCheck) CloneVT() *ImportCheck {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Digest = tmpBytes
-	}
-	if rhs := m.SupersededByOffset; rhs != nil {
-		tmpVal := *rhs
-		r.SupersededByOffset = &tmpVal
 	}
 	if rhs := m.Matches; rhs != nil {
 		tmpContainer := make([]*ImportRecord, len(rhs))
@@ -1738,9 +1701,6 @@ func (this *AppendOptions) EqualVT(that *AppendOptions) bool {
 	if p, q := this.RestoredTimeUnixMs, that.RestoredTimeUnixMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
-	if this.RefuseIfRestored != that.RefuseIfRestored {
-		return false
-	}
 	if p, q := this.CheckedOffset, that.CheckedOffset; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
@@ -1831,34 +1791,6 @@ func (this *ImportFile) EqualVT(that *ImportFile) bool {
 
 func (this *ImportFile) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*ImportFile)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *ImportLocation) EqualVT(that *ImportLocation) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if string(this.Source) != string(that.Source) {
-		return false
-	}
-	if this.Fingerprint != that.Fingerprint {
-		return false
-	}
-	if this.EntryFingerprint != that.EntryFingerprint {
-		return false
-	}
-	if this.FileSystemId != that.FileSystemId {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *ImportLocation) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ImportLocation)
 	if !ok {
 		return false
 	}
@@ -2565,9 +2497,6 @@ func (this *ImportRecord) EqualVT(that *ImportRecord) bool {
 	if this.TimeUnixMs != that.TimeUnixMs {
 		return false
 	}
-	if string(this.AddedId) != string(that.AddedId) {
-		return false
-	}
 	if this.HasOtherMetadata != that.HasOtherMetadata {
 		return false
 	}
@@ -2712,19 +2641,7 @@ func (this *ImportCheck) EqualVT(that *ImportCheck) bool {
 	if string(this.Digest) != string(that.Digest) {
 		return false
 	}
-	if !this.SameFingerprint.EqualVT(that.SameFingerprint) {
-		return false
-	}
 	if this.LacksId != that.LacksId {
-		return false
-	}
-	if !this.LastLocation.EqualVT(that.LastLocation) {
-		return false
-	}
-	if this.LacksLocation != that.LacksLocation {
-		return false
-	}
-	if p, q := this.SupersededByOffset, that.SupersededByOffset; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if len(this.Matches) != len(that.Matches) {
@@ -4151,16 +4068,6 @@ func (m *AppendOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.RefuseIfRestored {
-		i--
-		if m.RefuseIfRestored {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x70
-	}
 	if m.RestoredTimeUnixMs != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RestoredTimeUnixMs))
 		i--
@@ -4392,64 +4299,6 @@ func (m *ImportFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.Name)
 		copy(dAtA[i:], m.Name)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Name)))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *ImportLocation) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ImportLocation) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ImportLocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.FileSystemId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FileSystemId))
-		i--
-		dAtA[i] = 0x21
-	}
-	if m.EntryFingerprint != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.EntryFingerprint))
-		i--
-		dAtA[i] = 0x19
-	}
-	if m.Fingerprint != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Fingerprint))
-		i--
-		dAtA[i] = 0x11
-	}
-	if len(m.Source) > 0 {
-		i -= len(m.Source)
-		copy(dAtA[i:], m.Source)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Source)))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -5598,13 +5447,6 @@ func (m *ImportRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if len(m.AddedId) > 0 {
-		i -= len(m.AddedId)
-		copy(dAtA[i:], m.AddedId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AddedId)))
-		i--
-		dAtA[i] = 0x2a
-	}
 	if m.TimeUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUnixMs))
 		i--
@@ -5838,31 +5680,6 @@ func (m *ImportCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x6a
 		}
 	}
-	if m.SupersededByOffset != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SupersededByOffset))
-		i--
-		dAtA[i] = 0x60
-	}
-	if m.LacksLocation {
-		i--
-		if m.LacksLocation {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
-	}
-	if m.LastLocation != nil {
-		size, err := m.LastLocation.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x52
-	}
 	if m.LacksId {
 		i--
 		if m.LacksId {
@@ -5872,16 +5689,6 @@ func (m *ImportCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x40
-	}
-	if m.SameFingerprint != nil {
-		size, err := m.SameFingerprint.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x3a
 	}
 	if len(m.Digest) > 0 {
 		i -= len(m.Digest)
@@ -8171,9 +7978,6 @@ func (m *AppendOptions) SizeVT() (n int) {
 	if m.RestoredTimeUnixMs != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RestoredTimeUnixMs))
 	}
-	if m.RefuseIfRestored {
-		n += 2
-	}
 	if m.CheckedOffset != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.CheckedOffset))
 	}
@@ -8254,29 +8058,6 @@ func (m *ImportFile) SizeVT() (n int) {
 	}
 	if m.FileSystemId != 0 {
 		n += 10
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *ImportLocation) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.Source)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Fingerprint != 0 {
-		n += 9
-	}
-	if m.EntryFingerprint != 0 {
-		n += 9
-	}
-	if m.FileSystemId != 0 {
-		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8760,10 +8541,6 @@ func (m *ImportRecord) SizeVT() (n int) {
 	if m.TimeUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUnixMs))
 	}
-	l = len(m.AddedId)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.HasOtherMetadata {
 		n += 2
 	}
@@ -8865,22 +8642,8 @@ func (m *ImportCheck) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.SameFingerprint != nil {
-		l = m.SameFingerprint.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.LacksId {
 		n += 2
-	}
-	if m.LastLocation != nil {
-		l = m.LastLocation.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.LacksLocation {
-		n += 2
-	}
-	if m.SupersededByOffset != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SupersededByOffset))
 	}
 	if len(m.Matches) > 0 {
 		for _, e := range m.Matches {
@@ -10356,26 +10119,6 @@ func (m *AppendOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RestoredTimeUnixMs = &v
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefuseIfRestored", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RefuseIfRestored = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckedOffset", wireType)
@@ -10868,121 +10611,6 @@ func (m *ImportFile) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OriginalOffset = &v
 		case 19:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemId", wireType)
-			}
-			m.FileSystemId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FileSystemId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ImportLocation) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ImportLocation: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ImportLocation: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Source = append(m.Source[:0], dAtA[iNdEx:postIndex]...)
-			if m.Source == nil {
-				m.Source = []byte{}
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
-			}
-			m.Fingerprint = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EntryFingerprint", wireType)
-			}
-			m.EntryFingerprint = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EntryFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 4:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemId", wireType)
 			}
@@ -13672,40 +13300,6 @@ func (m *ImportRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AddedId", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AddedId = append(m.AddedId[:0], dAtA[iNdEx:postIndex]...)
-			if m.AddedId == nil {
-				m.AddedId = []byte{}
-			}
-			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasOtherMetadata", wireType)
@@ -14376,42 +13970,6 @@ func (m *ImportCheck) UnmarshalVT(dAtA []byte) error {
 				m.Digest = []byte{}
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SameFingerprint", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.SameFingerprint == nil {
-				m.SameFingerprint = &ImportCheck{}
-			}
-			if err := m.SameFingerprint.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LacksId", wireType)
@@ -14432,82 +13990,6 @@ func (m *ImportCheck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksId = bool(v != 0)
-		case 10:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastLocation", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.LastLocation == nil {
-				m.LastLocation = &ImportLocation{}
-			}
-			if err := m.LastLocation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksLocation", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LacksLocation = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SupersededByOffset", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SupersededByOffset = &v
 		case 13:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Matches", wireType)
@@ -20400,26 +19882,6 @@ func (m *AppendOptions) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RestoredTimeUnixMs = &v
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefuseIfRestored", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.RefuseIfRestored = bool(v != 0)
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CheckedOffset", wireType)
@@ -20896,118 +20358,6 @@ func (m *ImportFile) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.OriginalOffset = &v
 		case 19:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemId", wireType)
-			}
-			m.FileSystemId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FileSystemId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ImportLocation) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ImportLocation: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ImportLocation: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Source = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Fingerprint", wireType)
-			}
-			m.Fingerprint = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Fingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EntryFingerprint", wireType)
-			}
-			m.EntryFingerprint = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.EntryFingerprint = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 4:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FileSystemId", wireType)
 			}
@@ -23681,37 +23031,6 @@ func (m *ImportRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AddedId", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AddedId = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasOtherMetadata", wireType)
@@ -24377,42 +23696,6 @@ func (m *ImportCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Digest = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SameFingerprint", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.SameFingerprint == nil {
-				m.SameFingerprint = &ImportCheck{}
-			}
-			if err := m.SameFingerprint.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LacksId", wireType)
@@ -24433,82 +23716,6 @@ func (m *ImportCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksId = bool(v != 0)
-		case 10:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastLocation", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.LastLocation == nil {
-				m.LastLocation = &ImportLocation{}
-			}
-			if err := m.LastLocation.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LacksLocation", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.LacksLocation = bool(v != 0)
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SupersededByOffset", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SupersededByOffset = &v
 		case 13:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Matches", wireType)

@@ -13,7 +13,7 @@ import (
 
 // CheckImport returns the saved records that concern the files of an import, or says what their appends would find.
 func (n *Node) CheckImport(ctx context.Context, request *api.CheckImportRequest) (*api.CheckImportResponse, error) {
-	check, err := makeImportCheck(request.CloneVT())
+	check, err := makeImportCheck(request)
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +74,7 @@ func makeImportCheck(request *api.CheckImportRequest) (*replica.ImportCheck, err
 		return nil, api.Refusedf(api.Code_CODE_TOO_LARGE, "the request has %d files and %d lookups, over the limit of %d or %d",
 			len(request.Files), len(request.Lookups), api.MaxImportQueries, api.MaxImportLookups)
 	}
+	request = request.CloneVT() // The read can outlive the caller's request.
 	check := &replica.ImportCheck{JobID: request.JobId, Lookups: request.Lookups, ReturnsRecords: request.ReturnsRecords, RenewsRecords: request.RenewsRecords}
 	for index, query := range request.Files {
 		if query.GetFile() == nil || (len(query.Digest) != 0 && len(query.Digest) != api.DigestBytes) {

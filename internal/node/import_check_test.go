@@ -62,6 +62,8 @@ func TestCommitSeesTheUncommittedFileOfAnotherRun(t *testing.T) {
 		options.HasUncheckedDigest = true
 		_, err := g.tryAppend([]byte("A"), options)
 		requireCode(t, api.Code_CODE_KEY_CONFLICT, err)
+		_, err = g.tryAppend([]byte("A"), makeCheckedOptions("/1", 2, 3))
+		requireCode(t, api.Code_CODE_INVALID_ARGUMENT, err)
 		require.EqualValues(t, 2, g.appendWithOptions([]byte("A"), makeCheckedOptions("/1", 2, 2)).Offset)
 	})
 }

@@ -12,7 +12,7 @@ import (
 
 func TestRestoreStoresTheKeysOfEveryVersionWhole(t *testing.T) {
 	for name, record := range map[string]*pb.KeyRecord{
-		"location":          {ImportLocation: &api.ImportLocation{Source: []byte("/moved")}},
+		"location":          {ImportLocation: []byte("\n\x06/moved")},
 		"attempt":           {AttemptHash: 1},
 		"file of version 4": {ImportFile: &api.ImportFile{NameIsId: true, OriginalOffset: new(uint64(0))}},
 		"file of version 3": {ImportFile: &api.ImportFile{NameIsId: true}},
@@ -33,7 +33,7 @@ func TestRestoreStoresTheKeysOfEveryVersionWhole(t *testing.T) {
 				require.Len(t, page.Keys, 1)
 				stored := &pb.KeyRecord{}
 				require.NoError(t, stored.UnmarshalVT(page.Keys[0].Record))
-				require.True(t, stored.ImportFile.EqualVT(record.ImportFile) && stored.ImportLocation.EqualVT(record.ImportLocation), "%v", stored)
+				require.True(t, stored.ImportFile.EqualVT(record.ImportFile) && string(stored.ImportLocation) == string(record.ImportLocation), "%v", stored)
 			})
 		})
 	}

@@ -1029,7 +1029,7 @@ type Command_MinDeletionVersion struct {
 }
 
 type Command_AddImportId struct {
-	// Stores the ID of an imported file that was saved without one.
+	// Stores the ID of an imported file that was saved without one or, from cluster version 5 on, renewals.
 	AddImportId *KeyRecords `protobuf:"bytes,11,opt,name=add_import_id,json=addImportId,proto3,oneof"`
 }
 
@@ -2056,8 +2056,8 @@ type KeyRecord struct {
 	Pinned     bool            `protobuf:"varint,9,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	ImportFile *api.ImportFile `protobuf:"bytes,10,opt,name=import_file,json=importFile,proto3" json:"import_file,omitempty"`
 	StreamRun  *api.StreamRun  `protobuf:"bytes,11,opt,name=stream_run,json=streamRun,proto3" json:"stream_run,omitempty"`
-	// Set in the records of the last location of an imported file, from cluster version 4 on.
-	ImportLocation *api.ImportLocation `protobuf:"bytes,12,opt,name=import_location,json=importLocation,proto3" json:"import_location,omitempty"`
+	// Marks a record in which release a8ff57eb stored where an imported file had moved. Such records are ignored.
+	ImportLocation []byte `protobuf:"bytes,12,opt,name=import_location,json=importLocation,proto3,oneof" json:"import_location,omitempty"`
 	// Identifies the producer and sequence of the append, or is 0. It is not in backups.
 	AttemptHash   uint64 `protobuf:"fixed64,13,opt,name=attempt_hash,json=attemptHash,proto3" json:"attempt_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2150,7 +2150,7 @@ func (x *KeyRecord) GetStreamRun() *api.StreamRun {
 	return nil
 }
 
-func (x *KeyRecord) GetImportLocation() *api.ImportLocation {
+func (x *KeyRecord) GetImportLocation() []byte {
 	if x != nil {
 		return x.ImportLocation
 	}
@@ -3059,7 +3059,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\flatest_group\x18\x04 \x01(\v2\x1c.sidelog.internal.DescriptorR\vlatestGroup\x124\n" +
 	"\aapplied\x18\x05 \x01(\v2\x1a.sidelog.internal.PositionR\aapplied\x12\x1d\n" +
 	"\n" +
-	"is_retired\x18\x06 \x01(\bR\tisRetired\"\xac\x03\n" +
+	"is_retired\x18\x06 \x01(\bR\tisRetired\"\xa9\x03\n" +
 	"\tKeyRecord\x12\x19\n" +
 	"\bkey_hash\x18\x01 \x01(\fR\akeyHash\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x126\n" +
@@ -3072,9 +3072,10 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	" \x01(\v2\x16.sidelog.v1.ImportFileR\n" +
 	"importFile\x124\n" +
 	"\n" +
-	"stream_run\x18\v \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRun\x12C\n" +
-	"\x0fimport_location\x18\f \x01(\v2\x1a.sidelog.v1.ImportLocationR\x0eimportLocation\x12!\n" +
-	"\fattempt_hash\x18\r \x01(\x06R\vattemptHash\"\xcf\x02\n" +
+	"stream_run\x18\v \x01(\v2\x15.sidelog.v1.StreamRunR\tstreamRun\x12,\n" +
+	"\x0fimport_location\x18\f \x01(\fH\x00R\x0eimportLocation\x88\x01\x01\x12!\n" +
+	"\fattempt_hash\x18\r \x01(\x06R\vattemptHashB\x12\n" +
+	"\x10_import_location\"\xcf\x02\n" +
 	"\bSnapshot\x12.\n" +
 	"\x04base\x18\x01 \x01(\v2\x1a.sidelog.internal.PositionR\x04base\x122\n" +
 	"\x05group\x18\x02 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x122\n" +
@@ -3215,7 +3216,6 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*api.Snapshot)(nil),       // 35: sidelog.v1.Snapshot
 	(*api.KeptLog)(nil),        // 36: sidelog.v1.KeptLog
 	(*api.LeaderHistory)(nil),  // 37: sidelog.v1.LeaderHistory
-	(*api.ImportLocation)(nil), // 38: sidelog.v1.ImportLocation
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
 	2,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
@@ -3255,23 +3255,22 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	15, // 34: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
 	29, // 35: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
 	30, // 36: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
-	38, // 37: sidelog.internal.KeyRecord.import_location:type_name -> sidelog.v1.ImportLocation
-	12, // 38: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
-	3,  // 39: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
-	17, // 40: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
-	3,  // 41: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
-	21, // 42: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
-	16, // 43: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
-	17, // 44: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
-	3,  // 45: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	26, // 46: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
-	0,  // 47: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
-	28, // 48: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	12, // 37: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
+	3,  // 38: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
+	17, // 39: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
+	3,  // 40: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
+	21, // 41: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
+	16, // 42: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
+	17, // 43: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
+	3,  // 44: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	26, // 45: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
+	0,  // 46: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
+	28, // 47: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }
@@ -3295,6 +3294,7 @@ func file_internal_pb_storage_proto_init() {
 	}
 	file_internal_pb_storage_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_pb_storage_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_pb_storage_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

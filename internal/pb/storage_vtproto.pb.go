@@ -760,11 +760,9 @@ func (m *KeyRecord) CloneVT() *KeyRecord {
 		}
 	}
 	if rhs := m.ImportLocation; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.ImportLocation }); ok {
-			r.ImportLocation = vtpb.CloneVT()
-		} else {
-			r.ImportLocation = proto.Clone(rhs).(*api.ImportLocation)
-		}
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ImportLocation = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2136,13 +2134,7 @@ func (this *KeyRecord) EqualVT(that *KeyRecord) bool {
 	} else if !proto.Equal(this.StreamRun, that.StreamRun) {
 		return false
 	}
-	if equal, ok := interface{}(this.ImportLocation).(interface {
-		EqualVT(*api.ImportLocation) bool
-	}); ok {
-		if !equal.EqualVT(that.ImportLocation) {
-			return false
-		}
-	} else if !proto.Equal(this.ImportLocation, that.ImportLocation) {
+	if p, q := this.ImportLocation, that.ImportLocation; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
 		return false
 	}
 	if this.AttemptHash != that.AttemptHash {
@@ -4380,24 +4372,9 @@ func (m *KeyRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x69
 	}
 	if m.ImportLocation != nil {
-		if vtmsg, ok := interface{}(m.ImportLocation).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ImportLocation)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
+		i -= len(m.ImportLocation)
+		copy(dAtA[i:], m.ImportLocation)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ImportLocation)))
 		i--
 		dAtA[i] = 0x62
 	}
@@ -5961,13 +5938,7 @@ func (m *KeyRecord) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ImportLocation != nil {
-		if size, ok := interface{}(m.ImportLocation).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ImportLocation)
-		}
+		l = len(m.ImportLocation)
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AttemptHash != 0 {
@@ -10732,7 +10703,7 @@ func (m *KeyRecord) UnmarshalVT(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportLocation", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10742,34 +10713,24 @@ func (m *KeyRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
+			m.ImportLocation = append(m.ImportLocation[:0], dAtA[iNdEx:postIndex]...)
 			if m.ImportLocation == nil {
-				m.ImportLocation = &api.ImportLocation{}
-			}
-			if unmarshal, ok := interface{}(m.ImportLocation).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ImportLocation); err != nil {
-					return err
-				}
+				m.ImportLocation = []byte{}
 			}
 			iNdEx = postIndex
 		case 13:
@@ -16834,7 +16795,7 @@ func (m *KeyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportLocation", wireType)
 			}
-			var msglen int
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -16844,35 +16805,22 @@ func (m *KeyRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				msglen |= int(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			if msglen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + msglen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.ImportLocation == nil {
-				m.ImportLocation = &api.ImportLocation{}
-			}
-			if unmarshal, ok := interface{}(m.ImportLocation).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ImportLocation); err != nil {
-					return err
-				}
-			}
+			m.ImportLocation = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 13:
 			if wireType != 1 {

@@ -181,6 +181,9 @@ func (a *Append) resolveImport(s *sequencer) (*pb.KeyRecord, *api.Error) {
 	if !s.leader.keys.queue.read.hasImportIndex {
 		return nil, s.newUnindexedError()
 	}
+	if offset := a.Options.GetCheckedOffset(); offset > s.tail.NextOffset {
+		return nil, s.newRangeError(api.Code_CODE_INVALID_ARGUMENT, "ends at offset %d, before checked_offset %d", s.tail.NextOffset, offset)
+	}
 	d := a.newImportDecision(s.replica)
 	verdict, c := d.decide(s.findLatestKey)
 	s.set.saveScanMarks(d.scans)

@@ -66,7 +66,7 @@ func (check *ImportCheck) answer(find keyFinder, response *api.CheckImportRespon
 		c.addMatches(request.File)
 		c.addKeyOnlyRecords(request.File, request.Digest)
 		for _, key := range c.keys {
-			record := c.describeRecord(key)
+			record := describeImportRecord(key)
 			record.HasOtherMetadata = hasOtherMetadata(key, request.MetadataHash)
 			result.Matches = append(result.Matches, record)
 		}
@@ -91,7 +91,7 @@ func (check *ImportCheck) answerLookups(find keyFinder, response *api.CheckImpor
 				c.add(key)
 			}
 			for _, added := range c.keys[len(response.Candidates):] {
-				record := c.describeRecord(added)
+				record := describeImportRecord(added)
 				response.Candidates, sizeBytes = append(response.Candidates, record), sizeBytes+record.SizeVT()
 			}
 		}
@@ -109,12 +109,8 @@ func (c *recordCollector) makeLookupTerm(lookup *api.ImportLookup) logstore.KeyT
 	}
 }
 
-func (c *recordCollector) describeRecord(key *pb.KeyRecord) *api.ImportRecord {
-	record := &api.ImportRecord{Result: key.MakeDuplicateResponse(), File: key.ImportFile, Digest: key.Digest, TimeUnixMs: key.TimeUnixMs}
-	if c.isAddedID(key) {
-		record.AddedId = key.ImportFile.Name
-	}
-	return record
+func describeImportRecord(key *pb.KeyRecord) *api.ImportRecord {
+	return &api.ImportRecord{Result: key.MakeDuplicateResponse(), File: key.ImportFile, Digest: key.Digest, TimeUnixMs: key.TimeUnixMs}
 }
 
 var checkStates = map[importer.State]api.ImportCheck_State{

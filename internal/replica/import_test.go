@@ -148,7 +148,9 @@ func TestCollectedRecordsGiveTheVerdictOfAllRecords(t *testing.T) {
 		for step := range 25 {
 			request := drawImportRequest(random, log.state.NextOffset)
 			all := log.records[request.JobID]
-			if !slices.ContainsFunc(all, func(r importer.Record) bool { return r.Name == string(request.File.Name) && bytes.Equal(r.Digest, request.Digest) }) {
+			if !slices.ContainsFunc(all, func(r importer.Record) bool {
+				return r.Name == string(request.File.Name) && bytes.Equal(r.Digest, request.Digest)
+			}) {
 				request.File.Copy = 0 // An importer uses the indexes in order.
 			}
 			list := importer.List{JobID: request.JobID, Rows: []importer.Row{request.MakeRow()}}
@@ -220,4 +222,22 @@ func TestCorrectionsOfClusterVersion3BelongToOneFile(t *testing.T) {
 	require.Equal(t, importer.StateConflict, verdict.State)
 	require.EqualValues(t, 2, verdict.Record.Offset)
 	require.Zero(t, verdict.OriginalOffset)
+}
+
+func TestRecordOfClusterVersion1OutlastsALaterOneWithItsKey(t *testing.T) {
+	log, digest := newImportLog(), api.ComputeDigest([]byte("A"))
+	log.keys.Add(applyKey(&log.state, &pb.Batch{KeyHash: HashKey(api.FormatImportKey("job", []byte("p"), digest, 0)), Digest: digest}, 0, 1, 1)[0])
+	log.state.NextOffset++
+	var requests []importer.Request
+	for _, source := range []string{"/a/p", "/b/p"} {
+		requests = append(requests, importer.Request{JobID: "job", File: &api.ImportFile{Name: []byte("p"), Source: []byte(source)}, Digest: digest, CheckedOffset: new(uint64(1))})
+	}
+	require.Equal(t, importer.StateSave, log.appendFile(requests[1]).State)
+	list := importer.List{JobID: "job", Rows: []importer.Row{requests[0].MakeRow(), requests[1].MakeRow()}}
+	for offset, verdict := range importer.Decide(list, log.fetchRecords(requests[0])) {
+		require.Equal(t, importer.StateDuplicate, verdict.State)
+		require.EqualValues(t, offset, verdict.Record.Offset)
+	}
+	requests[0].JobID = "other"
+	require.Empty(t, log.fetchRecords(requests[0]))
 }

@@ -65,3 +65,23 @@ func TestHTTPImportAgreesWithGoClient(t *testing.T) {
 		require.EqualValues(t, 5, correction.requireJSON(http.StatusOK)["offset"])
 	}
 }
+
+func TestHTTPImportWithCheckedOffset(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, Config{})
+	leader, _ := c.createGroup(c.addresses[0], "g")
+	goClient := devtest.NewClient(t, client.Config{Addresses: c.addresses})
+	// The import returns once the leader has activated cluster version 5.
+	_, err := goClient.Import(t.Context(), []client.ImportFile{{GroupName: "g", Name: "a", Source: bytes.NewReader([]byte("A")), SizeBytes: 1}}, client.ImportOptions{})
+	require.NoError(t, err)
+	post := func(source, checkedOffset, runID string) httpResult {
+		return c.send("POST", leader, "/v1/groups/g/records", bytes.NewReader([]byte("A")),
+			importNameHeader, "b", importSourceHeader, source, importCheckedOffsetHeader, checkedOffset, importRunIDHeader, runID)
+	}
+	post("/1/b", "0", "7").requireRefusal(http.StatusConflict, "key_conflict")
+	require.EqualValues(t, 1, post("/1/b", "1", "7").requireJSON(http.StatusOK)["offset"])
+	require.EqualValues(t, 2, post("/2/b", "1", "7").requireJSON(http.StatusOK)["offset"])
+	post("/3/b", "1", "8").requireRefusal(http.StatusConflict, "key_conflict")
+	post("/3/b", "-1", "8").requireRefusal(http.StatusBadRequest, "invalid_argument")
+	c.send("POST", leader, "/v1/groups/g/records", nil, importCheckedOffsetHeader, "1").requireRefusal(http.StatusBadRequest, "invalid_argument")
+}

@@ -43,6 +43,14 @@ func TestOnlyAnAdminSuppliesTimesAndKeys(t *testing.T) {
 	require.EqualValues(t, 1234, page.Records[0].TimeUnixMs)
 	_, err = reader.ListKeys(t.Context(), &api.ListKeysRequest{Group: "team.a"})
 	require.NoError(t, err)
+	_, err = reader.CheckImport(t.Context(), &api.CheckImportRequest{Group: "team.a"})
+	require.NoError(t, err)
+	for _, request := range []*api.CheckImportRequest{
+		{Group: "other"}, {Group: "team.a", RenewsRecords: true}, {Group: "team.a", Files: []*api.ImportQuery{{AddIdAtOffset: new(uint64(0))}}},
+	} {
+		_, err = reader.CheckImport(t.Context(), request)
+		requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
+	}
 	_, err = reader.ListKeys(t.Context(), &api.ListKeysRequest{Group: "other"})
 	requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
 }
