@@ -99,7 +99,7 @@ func (g *groupPlan) retainGroup(ctx context.Context, found *api.Route) (*Group, 
 	})
 	switch route := routes[g.name]; {
 	case api.GetCode(err) == api.Code_CODE_PERMISSION_DENIED:
-		// Either the node runs an earlier release, which orders no deletion, or the group will refuse the files too.
+		// The group will refuse the files too.
 		return g.client.registerGroup(g.name, found), nil
 	case err != nil:
 		return nil, err

@@ -85,7 +85,7 @@ func buildDegradedRows(nodes []*api.NodeStatus) (rows [][]any) {
 
 // formatClusterVersion names the nodes that an unfinished upgrade waits for.
 func formatClusterVersion(status *api.ClusterStatus) string {
-	active := max(status.GetClusterVersion(), 1)
+	active := status.GetClusterVersion()
 	var next uint32
 	var pending []string
 	for _, node := range status.GetNodes() {

@@ -32,7 +32,6 @@ type copyService struct {
 	*lifecycle
 	fs           vfs.FS
 	directory    *identity.Directory
-	cluster      *clusterRecord
 	formerStores *formerStores
 	revocations  *revocations
 	settings     *settings

@@ -40,7 +40,7 @@ func (n *Node) createParts() {
 	n.scrubber.tableChecker = &tableChecker{store: n.store, semaphore: make(chan struct{}, 1)}
 	n.entryRepairer = &entryRepairer{
 		lifecycle: n.lifecycle, damagedEntries: n.damagedEntries, scrubber: n.scrubber, store: n.store, transfer: n.transfer,
-		workers: n.workers, cluster: n.clusterRecord, settings: n.settings,
+		workers: n.workers, settings: n.settings,
 	}
 }
 
@@ -52,11 +52,11 @@ func (n *Node) createRequestParts() {
 		checkProgress: n.CheckProgress,
 	}
 	n.recordReader = &recordReader{
-		lifecycle: n.lifecycle, cluster: n.clusterRecord, registry: n.registry, workers: n.workers, reader: n.reader, files: n.files,
+		lifecycle: n.lifecycle, registry: n.registry, workers: n.workers, reader: n.reader, files: n.files,
 		transfer: n.transfer, downloads: newDownloads(n.config.Memory),
 	}
 	n.copyService = &copyService{
-		lifecycle: n.lifecycle, fs: n.config.FS, directory: n.directory, cluster: n.clusterRecord, formerStores: n.formerStores,
+		lifecycle: n.lifecycle, fs: n.config.FS, directory: n.directory, formerStores: n.formerStores,
 		revocations: n.revocations, workers: n.workers, store: n.store, reader: n.reader, writer: n.writer, files: n.files,
 		settings: n.settings, cloneSlots: semaphore.NewWeighted(maxCloneCount),
 	}

@@ -40,7 +40,6 @@ type readRequest interface {
 // recordReader serves reads of records, from memory, the main store, the side files or another replica.
 type recordReader struct {
 	*lifecycle
-	cluster   *clusterRecord
 	registry  *registry
 	workers   workerList
 	reader    *storeReader

@@ -21,8 +21,6 @@ type Node interface {
 	ClusterID() uint64
 	SetClusterID(clusterID uint64) error
 	GetClusterVersion() uint32
-	// GetRequiredVersion reaches a version before any node can activate it.
-	GetRequiredVersion() uint32
 	RaiseClusterVersion(required, active uint32) error
 	FormerStoreIDs() []uint64
 	DiscardFormerStore(storeID uint64, keepGroupIDs []uint64) error

@@ -2,7 +2,7 @@ package server
 
 // A forwarded request names its original caller. The receiver accepts that from a
 // node certificate only, and then applies that caller's roles and revocation instead
-// of the node's. A node of cluster version 2 ignores it, so the entry node authorizes
+// of the node's. The entry node also authorizes
 // every request, and every message of a stream, before it forwards them.
 
 import (
@@ -22,7 +22,7 @@ import (
 
 const (
 	// originKey is the gRPC metadata key and the HTTP header of an origin. It is a hop-by-hop header,
-	// because a node of cluster version 2 relays a client's other headers under its own certificate.
+	// so that no node relays a client's value under its own certificate.
 	originKey = "proxy-authorization"
 	// The schemes precede the encoded origin. relayScheme sets origin.mayRelay.
 	forwardScheme = "Sidelog-Forward"

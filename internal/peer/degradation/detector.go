@@ -35,7 +35,7 @@ type PingReply struct {
 	StoreID, BootID uint64
 	RoundTrip       time.Duration
 	IsDegraded      bool
-	// Report is nil if the peer's wire version has none.
+	// Report is nil until the first reply.
 	Report *pb.PeerReport
 }
 

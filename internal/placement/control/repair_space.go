@@ -12,7 +12,7 @@ import (
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
-// getUnitBytes returns the unit of the store's space thresholds. Before cluster version 4 that is an estimate.
+// getUnitBytes returns the unit of the store's space thresholds. It is an estimate until the store has reported it.
 func (s *store) getUnitBytes() int64 {
 	mainStoreBytes := max(0, int64(s.status.GetDiskUsedBytes())-int64(s.status.GetSideBytes()))
 	return cmp.Or(int64(s.status.GetDiskReservedBytes())/4, disk.ComputeUnitBytes(int64(s.getCapacityBytes()), mainStoreBytes))

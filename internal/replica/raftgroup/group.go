@@ -42,7 +42,7 @@ type Owner interface {
 	ApplyEntries(firstIndex, lastIndex uint64)
 	// ConfirmRead answers Group.RequestReadIndex.
 	ConfirmRead(readID, index uint64)
-	// MakeSnapshot encodes a snapshot at the log's base, or returns nil if there is none yet.
+	// MakeSnapshot encodes a snapshot at the log's base.
 	MakeSnapshot() []byte
 	// RestoreSnapshot replaces the log with a snapshot that Raft has accepted.
 	RestoreSnapshot(data []byte)

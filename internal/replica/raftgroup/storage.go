@@ -67,10 +67,6 @@ func (s *storage) LastIndex() (uint64, error) { return s.log.GetLast().Index, ni
 func (s *storage) FirstIndex() (uint64, error) { return s.log.GetBase().Index + 1, nil }
 
 func (s *storage) Snapshot() (*raftpb.Snapshot, error) {
-	data := s.owner.MakeSnapshot()
-	if data == nil {
-		return nil, raft.ErrSnapshotTemporarilyUnavailable
-	}
 	base := s.log.GetBase()
-	return &raftpb.Snapshot{Data: data, Metadata: &raftpb.SnapshotMetadata{Index: &base.Index, Term: &base.Term}}, nil
+	return &raftpb.Snapshot{Data: s.owner.MakeSnapshot(), Metadata: &raftpb.SnapshotMetadata{Index: &base.Index, Term: &base.Term}}, nil
 }
