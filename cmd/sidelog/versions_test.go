@@ -1,8 +1,6 @@
 package main
 
 import (
-	"github.com/stretchr/testify/require"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
@@ -12,15 +10,6 @@ import (
 type clusterSummary struct {
 	ClusterVersion uint32 `json:"cluster_version"`
 	Nodes          []struct{ Live bool }
-}
-
-// runBinary is run with the command of another release.
-func (s shell) runBinary(binary string, args ...string) string {
-	command := s.newCommand(args...)
-	command.Path = binary
-	output, err := command.CombinedOutput()
-	require.NoError(s.t, err, "released sidelog %q: %s", args, output)
-	return string(output)
 }
 
 func (s shell) waitForMaxClusterVersion() {

@@ -28,11 +28,10 @@ type mockVoters struct {
 	metapb.UnimplementedPeerServer
 	voterCount uint64
 	// cutLinks holds pairs of source and target. They work again after outage, unless that is 0.
-	cutLinks    [][2]uint64
-	outage      time.Duration
-	release3IDs []uint64
-	config      *pb.Descriptor
-	startTime   time.Time
+	cutLinks  [][2]uint64
+	outage    time.Duration
+	config    *pb.Descriptor
+	startTime time.Time
 }
 
 func (m *mockVoters) ListReplicas(_ context.Context, request *metapb.ListReplicasRequest) (*metapb.ListReplicasResponse, error) {

@@ -160,6 +160,7 @@ func TestForwardingBetweenReleasesWidensNoRole(t *testing.T) {
 	require.NoError(t, oldNode.Restart(t.Context()))
 	c.appendRecord(oldNode.Address, "g", nil)
 	withoutRoles := encodeTestOrigin(security.Identity{Name: "other"})
-	writer.send("POST", oldNode.Address, "/v1/groups/g/records", newChunkedBody([]byte("x")), originKey, withoutRoles).requireStatus(http.StatusOK)
+	writer.send("POST", oldNode.Address, "/v1/groups/g/records", newChunkedBody([]byte("x")), originKey, withoutRoles).requireStatus(http.StatusForbidden)
+	writer.send("POST", oldNode.Address, "/v1/groups/g/records", newChunkedBody([]byte("x"))).requireStatus(http.StatusOK)
 	newTLSCaller(t, certDirectory, "g-reader").send("POST", oldNode.Address, "/v1/groups/g/records", bytes.NewReader(nil)).requireStatus(http.StatusForbidden)
 }
