@@ -21,6 +21,16 @@ linters:
           deny:
             - pkg: go.etcd.io/raft
               desc: use package raftgroup, or logstore.RaftEntry
+        testing:
+          files: ["$all", "!$test", "!**/internal/testing/**"]
+          deny:
+            - pkg: github.com/milvale/sidelog/internal/testing
+              desc: only tests use internal/testing; shipped tools are in internal/tools
+        tools:
+          files: ["$all", "!$test", "!**/internal/testing/**", "!**/internal/tools/**", "!**/internal/cli/*", "!**/compare/*"]
+          deny:
+            - pkg: github.com/milvale/sidelog/internal/tools
+              desc: only package cli links the tools into the binary
   exclusions:
     generated: strict
     presets:

@@ -22,8 +22,8 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 func TestAppend(t *testing.T) {

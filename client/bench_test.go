@@ -17,7 +17,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 )
 
 // sinkServer acknowledges everything at once and stores nothing, so that the

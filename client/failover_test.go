@@ -14,7 +14,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 // writeNumbers appends 0, 1, 2, ... to group until stop ends. Each must get its own value as its offset.

@@ -19,7 +19,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 func TestImportIdentity(t *testing.T) {
@@ -126,7 +126,9 @@ func (f *fixture) observeChecks(observe func(*api.CheckImportRequest, *api.Check
 		})}})
 }
 
-func generateLargeText(seed byte) string { return string(generateData(seed, api.SideloadThresholdBytes)) }
+func generateLargeText(seed byte) string {
+	return string(generateData(seed, api.SideloadThresholdBytes))
+}
 
 func computeSHA256(data string) []byte {
 	sum := sha256.Sum256([]byte(data))

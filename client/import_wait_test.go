@@ -19,8 +19,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 func TestUnattendedImport(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 func TestUpload(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 	"github.com/lni/dragonboat/v4/raftio"
 	"github.com/lni/dragonboat/v4/statemachine"
 
-	"github.com/milvale/sidelog/internal/testing/bench/workload"
+	"github.com/milvale/sidelog/internal/tools/bench/workload"
 )
 
 const (

@@ -18,7 +18,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/milvale/sidelog/internal/testing/bench/workload"
+	"github.com/milvale/sidelog/internal/tools/bench/workload"
 )
 
 const nodeCount = 3

@@ -13,7 +13,7 @@ import (
 	"github.com/nats-io/nats.go/jetstream"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/milvale/sidelog/internal/testing/bench/workload"
+	"github.com/milvale/sidelog/internal/tools/bench/workload"
 )
 
 // Chunks go to a few streams of their own, as with the Object Store. Their

@@ -11,8 +11,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/milvale/sidelog/internal/testing/bench/workload"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/tools/bench/workload"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 const (

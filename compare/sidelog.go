@@ -7,8 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/milvale/sidelog/internal/testing/bench"
-	"github.com/milvale/sidelog/internal/testing/bench/workload"
+	"github.com/milvale/sidelog/internal/tools/bench"
+	"github.com/milvale/sidelog/internal/tools/bench/workload"
 )
 
 // newSidelogRunner builds sidelog in its own module, so that it gets its own

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/milvale/sidelog/internal/testing/bench/workload"
+	"github.com/milvale/sidelog/internal/tools/bench/workload"
 )
 
 const (

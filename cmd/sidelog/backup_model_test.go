@@ -15,8 +15,8 @@ import (
 
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/backup"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 var backupSeedCount = flag.Uint64("backup.seeds", 4, "histories that TestBackupModel runs")

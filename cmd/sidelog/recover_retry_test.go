@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 )
 
 // lossyRecoveryProxy forwards the calls of `recover group`, and loses the response of a successful recovery.

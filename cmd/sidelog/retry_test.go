@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 func TestFollowNamesALostMajority(t *testing.T) {

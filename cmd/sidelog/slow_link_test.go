@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 // throttlingProxy limits each connection's responses. Unlike faultnet.SlowLink, it queues no Raft heartbeat behind them.

@@ -24,8 +24,8 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/security"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 // runMainVariable makes the test binary behave as the tsdb command.

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/milvale/sidelog/internal/testing/bench"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/tools/bench"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 func newBenchCommand(options *globalOptions) *cobra.Command {

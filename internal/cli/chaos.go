@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/milvale/sidelog/internal/testing/chaos"
+	"github.com/milvale/sidelog/internal/tools/chaos"
 )
 
 func newChaosCommand(options *globalOptions) *cobra.Command {

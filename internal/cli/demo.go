@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/milvale/sidelog/internal/testing/demo"
+	"github.com/milvale/sidelog/internal/tools/demo"
 )
 
 func newDemoCommand(options *globalOptions) *cobra.Command {

@@ -17,8 +17,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/milvale/sidelog/internal/localfile"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 const clusterFileName = "cluster.json"

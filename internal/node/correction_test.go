@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/testing/diskdamage"
+	"github.com/milvale/sidelog/internal/tools/diskdamage"
 )
 
 // flipBitInEachFile alters every file of the main store that matches pattern.

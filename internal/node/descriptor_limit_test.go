@@ -10,8 +10,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/logstore"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // failSegmentsWithEMFILE fails reads, because a cached handle needs no open.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/health"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 // checkVerdictWithSideWriteFault returns an error if a group that commits counts as unavailable while all side writes get errorName.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/disk"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 var freeingSeedCount = flag.Uint64("freeing-seeds", 3, "number of seeds of TestFreeingSpaceNeedsNoFreeSpace")

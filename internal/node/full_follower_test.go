@@ -11,7 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/disk"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 // I15: the snapshot has more keys than a full store fetches, and its base is beyond the follower's log.

@@ -11,9 +11,9 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // The halted replica has yet to apply the addition of a learner, which is a voter in the snapshot.

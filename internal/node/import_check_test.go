@@ -11,8 +11,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/logstore"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // sendImportCheck sends request for the job "job".

@@ -11,8 +11,8 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 func newClusterOfSize(t *testing.T, nodeCount int) *testCluster {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // readLastSegment requires that the last segment holds record.

@@ -22,11 +22,11 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // setFormat3 gives a stopped node the record that release 9e0eb49 would have written, with the JSON values of fields.

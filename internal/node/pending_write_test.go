@@ -10,7 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 // checkReadBesidePendingWrite stalls every sync, sends one keyed append attemptCount times, and returns an error if read waits for the stall's end.

@@ -12,8 +12,8 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/logstore"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/testing/diskdamage"
+	"github.com/milvale/sidelog/internal/tools/diskdamage"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 

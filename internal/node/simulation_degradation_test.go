@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 func TestRandomDegradation(t *testing.T) {

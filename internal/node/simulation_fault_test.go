@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 // fault is injected on one host, and lasts until revert, which may be nil.

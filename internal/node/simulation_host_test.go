@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // simulatedHost restarts its node after a failure. Clients use only process.

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
-	"github.com/milvale/sidelog/internal/testing/diskdamage"
+	"github.com/milvale/sidelog/internal/tools/diskdamage"
 )
 
 var (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 // startAppend appends one batch of inline records without waiting for its result.

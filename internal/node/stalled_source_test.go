@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 // A leader whose syncs stall hands over. One whose reads stall goes on leading.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
-	"github.com/milvale/sidelog/internal/testing/diskdamage"
+	"github.com/milvale/sidelog/internal/tools/diskdamage"
 )
 
 func TestDamagedTableCountsForEveryReplica(t *testing.T) {

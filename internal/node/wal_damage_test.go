@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/logstore"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // Pebble opens as of the record before the altered one, and no frame is left to show the loss. Only the stamp marker does (I7).

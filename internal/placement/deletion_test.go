@@ -15,8 +15,8 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/catalogversion"
 	"github.com/milvale/sidelog/internal/placement/metapb"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 // interruptDeletion creates group "g" and leaves it as after a deletion that has ended with its seal in flight.

@@ -12,8 +12,8 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/logstore"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 // In these tests the peers are stopped, because a probe by one of them would tell the node its address.

@@ -25,7 +25,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/security"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 )
 
 // signCertificate writes NAME.crt and NAME.key to directory, as an external CA would. Without an authorityDirectory it is self-signed.

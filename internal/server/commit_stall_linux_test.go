@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 func TestGroupsThatCannotCommitDoNotBlockOtherGroups(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 // Defaults for the zero values of Config.
@@ -56,7 +56,7 @@ type Config struct {
 	CertDirectory string
 	// Insecure allows a non-loopback Listen address without CertDirectory.
 	Insecure bool
-	// FaultLayer runs the store on internal/testing/faultfs and serves its controls. For tests only.
+	// FaultLayer runs the store on internal/storage/faultfs and serves its controls. For tests only.
 	FaultLayer bool
 	FaultSeed  uint64
 	// FaultMountID is node.Config.MountID. For tests only.

@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 func TestGroupIsDeletedAlthoughItsLeaderCannotReachTheMetaLeader(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/faultnet"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
+	"github.com/milvale/sidelog/internal/tools/faultnet"
 )
 
 // openDirectlyForwardedStream returns a stream to the follower that has appended "0" over a connection to the leader.

@@ -23,8 +23,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 // forwardingCluster has real processes and the group "g". The outsider has no replica of it.

@@ -15,7 +15,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/security"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 )
 
 func TestIdleGuardFailsTheRPCAndTheLateCall(t *testing.T) {

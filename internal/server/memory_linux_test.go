@@ -30,8 +30,8 @@ import (
 	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/memory"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 const (

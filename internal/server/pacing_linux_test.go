@@ -15,7 +15,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/peer/pacing"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 )
 
 // newRemoteDialer dials loopback addresses from another address of this host, so that a node paces the connection.

@@ -25,7 +25,7 @@ import (
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/node"
 	"github.com/milvale/sidelog/internal/security"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 

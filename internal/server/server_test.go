@@ -19,8 +19,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/peer/transport"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 )
 
 func TestRunRejectsBadConfigurationAndCreatesNothing(t *testing.T) {

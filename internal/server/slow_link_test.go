@@ -19,8 +19,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 // slowDuration exceeds the Go client's keepalive and the leader's idle timeout for uploads.

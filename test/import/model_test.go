@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/clitest"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 // modelFile is a file whose history the test knows. savedLetter is empty until it has a record, whose offset is offset.

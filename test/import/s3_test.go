@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/clitest"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 const testBucket, testAccessKey, testSecretKey = "night", "test-access-key", "test-secret-key"

@@ -13,7 +13,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/scheduler"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 func TestAdmissionServesStartedUploadsFirstAndThenTheOldest(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/wal"
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 // If the start went on, the WAL would keep a torn tail, for which the next start would take the store for lost.

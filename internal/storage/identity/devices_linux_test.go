@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 )
 
 // mountTwoDirectories runs script, which mounts "data" and "stamps". The tmpfs mounts "disk0" and "disk1" stand for two disks.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 )
 
 func TestMountIDChangesOnlyWithTheMountOfTheFileSystem(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 // startNodeWithImports holds, in group 2, the imports a, b and c at indexes 3, 5 and 6 and offsets 0, 4 and 5.

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 // segmentLifeCycle creates, rewrites, reuses and removes segments.

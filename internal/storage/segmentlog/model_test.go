@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 var seedCount = flag.Int("seed-count", 8, "number of random histories to compare with the model")

@@ -15,7 +15,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/storage/disk"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
 var seedCount = flag.Uint("seed-count", 20, "number of seeds for the ownership property test")

@@ -16,8 +16,8 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 )
 
 func makeRule(operation faultfs.Operation, rule faultfs.Rule) faultfs.Rule {

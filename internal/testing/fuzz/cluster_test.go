@@ -20,7 +20,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/internal/server"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 const (

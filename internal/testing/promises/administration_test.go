@@ -12,8 +12,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/faultnet"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
+	"github.com/milvale/sidelog/internal/tools/faultnet"
 )
 
 // TestAdministrationHoldsWhileTheMetaLeaderFails replaces settings and groups while the meta leader is paused, cut off or

@@ -14,9 +14,9 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
-	"github.com/milvale/sidelog/internal/testing/faultnet"
+	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
+	"github.com/milvale/sidelog/internal/tools/faultnet"
 )
 
 // TestPromisesHoldWithoutClientRouting sends each request of generated stubs and of HTTP to a

@@ -11,7 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/testing/history"
+	"github.com/milvale/sidelog/internal/tools/history"
 )
 
 // A record's bytes start with its ID, from which the rest follows. The ID's low half is the size.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/testing/history"
+	"github.com/milvale/sidelog/internal/tools/history"
 )
 
 // httpClient keeps no connection, because net/http repeats a keyed request by itself if a kept one breaks.

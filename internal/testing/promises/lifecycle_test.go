@@ -7,7 +7,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/testing/history"
+	"github.com/milvale/sidelog/internal/tools/history"
 )
 
 // archiveLog tails a group to its seal, which yields the final log. Its cursor keeps truncation behind it.

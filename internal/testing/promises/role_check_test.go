@@ -1,7 +1,7 @@
 package promises
 
 import (
-	"github.com/milvale/sidelog/internal/testing/history"
+	"github.com/milvale/sidelog/internal/tools/history"
 	"slices"
 	"strings"
 	"testing"

@@ -19,9 +19,9 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/testing/devcluster"
-	"github.com/milvale/sidelog/internal/testing/devcluster/devtest"
-	"github.com/milvale/sidelog/internal/testing/history"
+	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
+	"github.com/milvale/sidelog/internal/tools/history"
 )
 
 // roleRequest is one request in both protocols. In cursor, NAME is the caller and ID a unique number.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/testing/history"
+	"github.com/milvale/sidelog/internal/tools/history"
 )
 
 // countRead rejects the errors that a client without routing cannot get from a read of an existing group and offset.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/testing/history"
+	"github.com/milvale/sidelog/internal/tools/history"
 )
 
 func (c *testClient) chooseStub() api.LogClient { return c.stubs[c.random.IntN(len(c.stubs))] }

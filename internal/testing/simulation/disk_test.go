@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
-	"github.com/milvale/sidelog/internal/testing/faultfs"
 )
 
 const (

@@ -1,0 +1,158 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
+)
+
+// Values of FaultConfig.Kind. ListFaults has all of them.
+const (
+	FaultKill        = "kill"
+	FaultPowerLoss   = "power-loss"
+	FaultDestroy     = "destroy"
+	FaultLeaderKills = "leader-kills"
+)
+
+const (
+	leaderKillPeriod   = 10 * time.Second
+	leaderKillDowntime = 3 * time.Second
+	flapPeriod         = 8 * time.Second
+)
+
+// FaultTraits says what a kind of fault needs and does.
+type FaultTraits struct {
+	// IsOngoing marks a fault that is measured while it lasts, so it may last until the window ends.
+	IsOngoing bool
+	// NeedsLinks marks a fault that needs Config.Link.
+	NeedsLinks bool
+	// NeedsFaultLayer marks a fault for which all nodes run on the slower fault layer.
+	NeedsFaultLayer bool
+	// inject keeps the fault on one node until hold ends. The caller restarts the nodes that it leaves stopped.
+	inject func(injection injection, hold context.Context) error
+}
+
+var faultKinds = map[string]FaultTraits{
+	FaultKill:         {inject: injection.killNode},
+	FaultPowerLoss:    {inject: injection.cutPower, NeedsFaultLayer: true},
+	FaultDestroy:      {inject: injection.destroyNode},
+	FaultLeaderKills:  {inject: injection.killLeaders, IsOngoing: true},
+	"delay":           {inject: injection.delayLink, IsOngoing: true, NeedsLinks: true},
+	"slow-link":       {inject: injection.throttleLink, IsOngoing: true, NeedsLinks: true},
+	"flap":            {inject: injection.flapLink, IsOngoing: true, NeedsLinks: true},
+	"stall":           {inject: injection.stallNode, IsOngoing: true},
+	"trickle":         {inject: injection.trickleUploads, IsOngoing: true},
+	"slow-disk":       {inject: injection.slowDisk, IsOngoing: true, NeedsFaultLayer: true},
+	"full-disk":       {inject: injection.fillDisk, IsOngoing: true, NeedsFaultLayer: true},
+	"unwritable-side": {inject: injection.failSideWrites, IsOngoing: true, NeedsFaultLayer: true},
+}
+
+// ListFaults returns the values of FaultConfig.Kind.
+func ListFaults() []string { return slices.Sorted(maps.Keys(faultKinds)) }
+
+// GetTraits returns the zero value for no fault or an unknown one.
+func (f FaultConfig) GetTraits() FaultTraits { return faultKinds[f.Kind] }
+
+// injection is one fault on one node.
+type injection struct {
+	*driver
+	cluster *devcluster.Cluster
+	node    *devcluster.Node
+}
+
+func (i injection) killNode(context.Context) error { return i.node.Kill() }
+
+func (i injection) cutPower(hold context.Context) error { return runDetached(hold, i.node.PowerLoss) }
+
+func (i injection) destroyNode(context.Context) error { return i.node.Wipe() }
+
+// killLeaders kills the node, and then the hottest group's current leader once per leaderKillPeriod.
+func (i injection) killLeaders(hold context.Context) error {
+	var victim *devcluster.Node
+	return devcluster.RepeatFault(hold, leaderKillDowntime, leaderKillPeriod-leaderKillDowntime, func() error {
+		if victim != nil {
+			victim = i.cluster.FindNode(i.groups[0].GetRoute().GetLeader())
+		}
+		victim = cmp.Or(victim, i.node)
+		return victim.Kill()
+	}, func() error { return victim.StartProcess() })
+}
+
+func (i injection) stallNode(hold context.Context) error { return i.node.StallRepeatedly(hold) }
+
+func (i injection) trickleUploads(hold context.Context) error {
+	admittedCount, err := i.node.TrickleUploads(hold, func(uploadIndex int) *api.Route {
+		groups := i.listLedGroups([]string{i.node.Advertise})
+		if len(groups) == 0 {
+			groups = i.groups
+		}
+		return groups[uploadIndex%len(groups)].GetRoute()
+	})
+	i.config.logProgress("node %s admitted %d trickling uploads", i.node.Advertise, admittedCount)
+	return err
+}
+
+func (i injection) delayLink(hold context.Context) error {
+	link := i.config.Link
+	link.Delay, link.LossShare = link.Delay+50*time.Millisecond, 0.02
+	return i.alternateLink(hold, link, i.config.Duration)
+}
+
+func (i injection) throttleLink(hold context.Context) error {
+	link := i.config.Link
+	link.RateMbit = min(100, link.RateMbit/10)
+	return i.alternateLink(hold, link, i.config.Duration)
+}
+
+func (i injection) flapLink(hold context.Context) error {
+	link := i.config.Link
+	link.LossShare = 1
+	return i.alternateLink(hold, link, flapPeriod/2)
+}
+
+// alternateLink switches between link and the configured one after every interval.
+func (i injection) alternateLink(hold context.Context, link devcluster.Link, interval time.Duration) error {
+	return devcluster.RepeatFault(hold, interval, interval,
+		func() error { return i.node.SetLink(link) }, func() error { return i.node.SetLink(i.config.Link) })
+}
+
+func (i injection) slowDisk(hold context.Context) error {
+	return i.holdDiskFaults(hold, faultfs.Faults{Rules: []faultfs.Rule{
+		{Operations: devcluster.SyncOperations, Delay: 200 * time.Millisecond},
+		{Operations: []faultfs.Operation{faultfs.OperationWrite}, Delay: 20 * time.Millisecond},
+	}})
+}
+
+// fillDisk shrinks the disk until a tenth is free, at which the node refuses side files but not small writes.
+func (i injection) fillDisk(hold context.Context) error {
+	status, err := i.client.GetNodeStatus(hold, i.node.Advertise)
+	if err != nil {
+		return err
+	}
+	return i.holdDiskFaults(hold, faultfs.Faults{CapacityBytes: int64(status.DiskUsedBytes) * 10 / 9, CapacityDirectory: i.node.Directory})
+}
+
+func (i injection) failSideWrites(hold context.Context) error {
+	return i.holdDiskFaults(hold, devcluster.NewUnwritableSideFaults())
+}
+
+func (i injection) holdDiskFaults(hold context.Context, faults faultfs.Faults) error {
+	if err := runDetached(hold, func(ctx context.Context) error { return i.node.SetDiskFaults(ctx, faults) }); err != nil {
+		return err
+	}
+	<-hold.Done()
+	return runDetached(hold, func(ctx context.Context) error { return i.node.SetDiskFaults(ctx, faultfs.Faults{}) })
+}
+
+// runDetached gives request requestTimeout, whether or not ctx has ended.
+func runDetached(ctx context.Context, request func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
+	defer cancel()
+	return request(ctx)
+}

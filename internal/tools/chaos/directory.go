@@ -1,0 +1,128 @@
+package chaos
+
+// These faults put an old copy in place of a data directory, or take the directory from a running node (I7).
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/milvale/sidelog/internal/storage/identity"
+	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+// restoreOldCopy copies the target's directory, lets it acknowledge more writes, and then calls restore.
+// The steps of afterCopy run while the target is still down.
+func (i *faultInjection) restoreOldCopy(ctx context.Context, restore func() error, afterCopy ...func() error) error {
+	return runSteps(
+		i.target.kill,
+		i.target.SaveCopy,
+		func() error { return runSteps(afterCopy...) },
+		func() error { return i.target.restart(ctx) },
+		func() error {
+			wakeup.Sleep(ctx, chooseDuration(i.random, 500*time.Millisecond, 2*time.Second))
+			return i.damageWhileDown(ctx, func(string) error { return restore() })
+		},
+	)
+}
+
+func (i *faultInjection) injectRestore(ctx context.Context) error {
+	return i.restoreOldCopy(ctx, func() error { return i.target.RestoreCopy(devcluster.RestoreByRename) })
+}
+
+func (i *faultInjection) injectRestoreInPlace(ctx context.Context) error {
+	method := chooseOne(i.random, devcluster.RestoreByOverwrite, devcluster.RestoreByMirrorInPlace)
+	return i.restoreOldCopy(ctx, func() error { return i.target.RestoreCopy(method) })
+}
+
+// simulateReboot gives the node's next start another mount ID, so that it cannot prove its directory current.
+func (m *member) simulateReboot() {
+	m.Command = append(m.Command, fmt.Sprint("--fault-mount-id=", len(m.Command)))
+}
+
+func (i *faultInjection) getMarkerLinkPath() string { return i.target.Directory + ".marker" }
+
+// linkMarker keeps the inode of the copied marker for restoreImage, because every start creates a new one.
+func (i *faultInjection) linkMarker() error {
+	markers, err := listFiles(i.target.Directory, identity.MarkerPrefix+"*")
+	if err != nil || len(markers) == 0 {
+		return errors.Join(err, fmt.Errorf("node %d has no marker file", i.target.Index))
+	}
+	return os.Link(markers[0], i.getMarkerLinkPath())
+}
+
+// restoreImage keeps the inodes of the main store's directory and of the marker, as a
+// block-level snapshot does, so that the node cannot tell it from its current disk after a reboot.
+func (i *faultInjection) restoreImage() error {
+	i.target.simulateReboot()
+	err := i.target.RestoreCopy(devcluster.RestoreByMirrorInPlace)
+	markers, listError := listFiles(i.target.Directory, identity.MarkerPrefix+"*")
+	for _, path := range markers {
+		err = errors.Join(err, os.Remove(path), os.Link(i.getMarkerLinkPath(), path))
+	}
+	return errors.Join(err, listError, os.Remove(i.getMarkerLinkPath()))
+}
+
+func (i *faultInjection) injectRollback(ctx context.Context) error {
+	return i.restoreOldCopy(ctx, i.restoreImage, i.linkMarker)
+}
+
+func (i *faultInjection) injectRollbackBesideLaggingNodes(ctx context.Context) error {
+	return i.restoreBesideLaggingNodes(ctx, i.restoreImage, i.linkMarker)
+}
+
+func (i *faultInjection) injectRestoreBesideLaggingNodes(ctx context.Context) error {
+	return i.restoreBesideLaggingNodes(ctx, func() error { return i.target.RestoreCopy(devcluster.RestoreByMirrorInPlace) })
+}
+
+// restoreBesideLaggingNodes gives an old copy a majority with nodes that missed its
+// later writes, while every node that has them is down. Its arguments are those of restoreOldCopy.
+func (i *faultInjection) restoreBesideLaggingNodes(ctx context.Context, restore func() error, afterCopy ...func() error) error {
+	laggingCount := (len(i.members) - 1) / 2
+	lagging, holders := i.others[:laggingCount], i.others[laggingCount:]
+	kill := func(own *faultInjection) error { return own.target.kill() }
+	restart := func(own *faultInjection) error { return own.target.restart(ctx) }
+	if err := i.runOnEach(lagging, kill); err != nil {
+		return err
+	}
+	err := i.restoreOldCopy(ctx, func() error {
+		return errors.Join(i.runOnEach(holders, kill), restore(), i.runOnEach(lagging, restart))
+	}, afterCopy...)
+	if err != nil {
+		return err
+	}
+	wakeup.Sleep(ctx, maxFaultDuration)
+	return i.runOnEach(holders, restart)
+}
+
+// injectDirectoryRemoval takes the directory, or a part of it, from a running node, which must exit.
+// The files are moved, so the node restarts either as its former self or with an empty directory.
+func (i *faultInjection) injectDirectoryRemoval(ctx context.Context) error {
+	target := i.target
+	path := filepath.Join(target.Directory, chooseOne(i.random, "", logstore.DirectoryName, sidestore.DirectoryName))
+	movedPath := target.Directory + ".moved"
+	target.isDamaged = true
+	if err := runSteps(target.CheckRunning, func() error { return os.Rename(path, movedPath) }); err != nil {
+		return err
+	}
+	if err := target.WaitForExit(ctx, livenessTimeout); err != nil {
+		return fmt.Errorf("after the removal of %s: %w", path, err)
+	}
+	if logTail := target.ReadLogTail(); !strings.Contains(logTail, identity.ErrReplaced.Error()) {
+		return fmt.Errorf("node %d exited without naming the removal of %s; its log ends with:\n%s", target.Index, path, logTail)
+	}
+	var err error
+	if i.random.IntN(2) == 0 {
+		err = os.Rename(movedPath, path)
+	} else {
+		err = errors.Join(os.RemoveAll(movedPath), target.Wipe())
+	}
+	return errors.Join(err, i.holdAndRestart(ctx))
+}

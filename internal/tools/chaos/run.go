@@ -1,0 +1,203 @@
+package chaos
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
+	"github.com/milvale/sidelog/internal/tools/diskdamage"
+	"github.com/milvale/sidelog/internal/tools/faultnet"
+	"github.com/milvale/sidelog/internal/wakeup"
+)
+
+const (
+	historyFileName = "history.jsonl"
+	eventsFileName  = "events.log"
+)
+
+type runner struct {
+	config      Config
+	directory   string
+	report      *Report
+	events      *log.Logger
+	workload    *workload
+	backups     *backupClient
+	keyedGroups []*keyedGroup
+	// finalGroups are those of runFinalFault.
+	finalGroups    []*group
+	recordInjector *diskdamage.Injector
+	// network and members are unset for an existing cluster.
+	network *faultnet.Network
+	members []*member
+}
+
+// Run performs one run. Violations are in the report; an error means that the
+// run could not start or was canceled. Only a run with violations leaves files.
+func Run(ctx context.Context, config Config) (*Report, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	directory, err := localfile.CreateTemporaryDirectory(config.Directory, "sidelog-chaos-")
+	if err != nil {
+		return nil, fmt.Errorf("create the run's directory: %w", err)
+	}
+	r := &runner{config: config, directory: directory, report: newReport(config.Seed), recordInjector: diskdamage.NewInjector(diskdamage.ScopeRecords)}
+	if err := errors.Join(r.runOnCluster(ctx), ctx.Err()); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	if len(r.report.Violations) == 0 {
+		return r.report, os.RemoveAll(directory)
+	}
+	r.report.Directory = directory
+	return r.report, r.saveHistory()
+}
+
+func (r *runner) runOnCluster(ctx context.Context) error {
+	eventsFile, err := os.Create(filepath.Join(r.directory, eventsFileName))
+	if err != nil {
+		return err
+	}
+	defer eventsFile.Close()
+	r.events = log.New(io.MultiWriter(eventsFile, r.config.Progress), "", log.Ltime|log.Lmicroseconds)
+
+	clientConfig := client.Config{Addresses: r.config.Addresses, ClusterID: r.config.ClusterID, TLS: r.config.TLS}
+	if !r.config.isExternal() {
+		r.network = faultnet.New()
+		defer r.network.Close()
+		cluster, err := devcluster.Start(ctx, devcluster.Config{
+			Binary: r.config.Binary, Directory: r.directory, NodeCount: r.config.NodeCount,
+			FaultLayer: true, FaultSeed: r.config.Seed, ConfigureNode: r.configureNode, ExtraArgs: r.config.ServeArgs,
+		})
+		if err != nil {
+			return err
+		}
+		defer cluster.Kill()
+		for _, node := range cluster.Nodes {
+			r.members = append(r.members, &member{Node: node, report: r.report})
+			r.events.Printf("node %d listens on %s and advertises %s", node.Index, node.Address, node.Advertise)
+		}
+		clientConfig = client.Config{Addresses: r.network.GetAddresses(), DialOptions: []grpc.DialOption{grpc.WithContextDialer(r.network.DialDirectly)}}
+	}
+	connection, err := client.New(clientConfig)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if r.workload, err = newWorkload(ctx, connection, r.config.GroupCount); err != nil {
+		return fmt.Errorf("create the groups: %w", err)
+	}
+	if r.backups, err = newBackupClient(r.workload, r.report, filepath.Join(r.directory, "backup")); err != nil {
+		return err
+	}
+	if r.keyedGroups, err = newKeyedGroups(ctx, connection, r.report); err != nil {
+		return err
+	}
+	r.runAndCheck(ctx)
+	return nil
+}
+
+func (r *runner) logEvent(format string, args ...any) {
+	r.events.Printf("%7.3fs %s", time.Since(r.workload.startTime).Seconds(), fmt.Sprintf(format, args...))
+}
+
+func (r *runner) runAndCheck(ctx context.Context) {
+	r.report.addViolations(r.runLoad(ctx))
+	if len(r.report.Violations) == 0 {
+		r.report.addViolations(r.checkFinalState(ctx))
+	}
+	for _, g := range slices.Concat(r.workload.groups, r.finalGroups) {
+		r.report.countHistory(&g.history)
+	}
+	for _, m := range r.members {
+		r.report.addViolations(m.CheckLog())
+		m.dumpGoroutines()
+	}
+	if r.config.isExternal() && len(r.report.Violations) == 0 {
+		r.report.addViolations(r.backups.deleteRestores(ctx), r.deleteKeyedGroups(ctx))
+		r.report.addViolations(r.workload.visitGroups(ctx, func(ctx context.Context, _ int, g *group) error { return g.Delete(ctx, true) }))
+	}
+}
+
+func (r *runner) runLoad(ctx context.Context) error {
+	if err := r.checkStoreIDs(ctx); err != nil {
+		return err
+	}
+	r.logEvent("load started on %d groups", len(r.workload.groups))
+	startTime := time.Now()
+	defer func() { r.report.DurationSeconds = time.Since(startTime).Seconds() }()
+	defer r.workload.startClients(ctx, r.config.Seed)()
+	defer r.backups.start(ctx, r.config.Seed)()
+	defer r.startKeyClients(ctx)()
+	if r.config.isExternal() || len(selectFaults(r.config.Faults)) == 0 {
+		wakeup.Sleep(ctx, r.config.Duration)
+		return nil
+	}
+	return r.runSchedule(ctx)
+}
+
+func (r *runner) checkFinalState(ctx context.Context) error {
+	r.logEvent("checking the history")
+	// External faults may have damaged a disk, and its repair may still be running.
+	verifyError := r.waitUntilVerified(ctx, r.config.isExternal())
+	if err := r.workload.readFinalState(ctx); err != nil {
+		return errors.Join(verifyError, err)
+	}
+	if verifyError == nil {
+		r.report.addViolations(r.backups.checkRestores(ctx), r.checkKeyedGroups(ctx))
+		verifyError = r.waitUntilVerified(ctx, r.config.isExternal())
+	}
+	if verifyError == nil {
+		verifyError = r.stopAndCheckDisks()
+	}
+	if verifyError == nil && !r.config.isExternal() && (len(r.config.Faults) == 0 || slices.Contains(r.config.Faults, finalFaultName)) {
+		verifyError = r.runFinalFault(ctx)
+	}
+	for _, g := range r.workload.groups {
+		r.report.addViolations(g.history.Check()...)
+	}
+	return verifyError
+}
+
+// stopAndCheckDisks checks that after a graceful stop the files equal the references.
+func (r *runner) stopAndCheckDisks() error {
+	errs := make(chan error)
+	for _, m := range r.members {
+		go func() {
+			errs <- runSteps(m.CheckRunning, m.Stop, func() error {
+				_, err := m.checkDirectory(false)
+				return err
+			})
+		}()
+	}
+	var err error
+	for range r.members {
+		err = errors.Join(err, <-errs)
+	}
+	return err
+}
+
+// saveHistory writes one line per group.
+func (r *runner) saveHistory() error {
+	file, err := os.Create(filepath.Join(r.directory, historyFileName))
+	if err != nil {
+		return err
+	}
+	writer := bufio.NewWriter(file)
+	for _, g := range slices.Concat(r.workload.groups, r.finalGroups) {
+		err = errors.Join(err, json.NewEncoder(writer).Encode(&g.history))
+	}
+	return errors.Join(err, writer.Flush(), file.Close())
+}
