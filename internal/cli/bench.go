@@ -133,7 +133,13 @@ func applyDefaults(flags *pflag.FlagSet, defaults map[string]string) (err error)
 
 func addWorkloadFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.Uint64Var(&c.Seed, "seed", c.Seed, "seed of the data and the traffic")
-	flags.IntVar(&c.GroupCount, "groups", c.GroupCount, "number of groups; small writes follow Zipf(1.1) over them")
+	flags.IntVar(&c.GroupCount, "groups", c.GroupCount, "number of groups")
+	flags.Func("small-distribution", "`name` of the small writes' distribution over the groups: zipf (exponent 1.1, the default) or uniform", func(name string) error {
+		if c.IsUniform = name == "uniform"; !c.IsUniform && name != "zipf" {
+			return errors.New("expected zipf or uniform")
+		}
+		return nil
+	})
 	flags.Float64Var(&c.FiveReplicaShare, "five-replica-share", 0, "fraction of groups with 5 replicas")
 	flags.DurationVar(&c.Duration, "duration", c.Duration, "length of the measured window")
 	flags.DurationVar(&c.Idle, "idle", 3*time.Second, "first phase with 3,000 small writes per second, whose p99 sets the latency bound")

@@ -58,6 +58,9 @@ func (r *Report) FormatRows() [][]any {
 	add("Within latency bound", "%t (p99 <= %v)", r.WithinLatencyBound, r.P99Bound)
 	add("Failed requests", "%d", r.FailedRequestCount)
 	add("Resources", "at most %.0f MiB RSS and %.1f cores per node; %.1f cores for the load", r.MaxRSSMiB, r.MaxNodeCPUCores, r.ClientCPUCores)
+	if r.Config.ImportsInFlight == 0 {
+		add("  per small write", "%.1f µs of CPU time on each replica, %.1f µs for the load", r.NodeCPUMicroseconds, r.ClientCPUMicroseconds)
+	}
 	if len(r.FailedNodes) > 0 {
 		add("Failed nodes", "%v", r.FailedNodes)
 	}

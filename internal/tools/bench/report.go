@@ -61,6 +61,10 @@ type Report struct {
 	MaxRSSMiB        float64 `json:"max_rss_mib"`
 	MaxNodeCPUCores  float64 `json:"max_node_cpu_cores"`
 	VerifyErrorCount int64   `json:"verify_error_count"`
+	// NodeCPUMicroseconds is the CPU time of all nodes per small write and replica, and ClientCPUMicroseconds
+	// that of the load generator per small write. Both include the work for imports and reads.
+	NodeCPUMicroseconds   float64 `json:"node_cpu_us_per_write"`
+	ClientCPUMicroseconds float64 `json:"client_cpu_us_per_write"`
 	// FailedNodes lists the nodes that were down or restarted during the load.
 	FailedNodes []string `json:"failed_nodes"`
 	// SmallOnly covers the phase before the imports start.
@@ -106,6 +110,11 @@ func NewReport(m Measurements) *Report {
 		if node.DownSeconds+node.RestartCount > 0 {
 			r.FailedNodes = append(r.FailedNodes, node.Address)
 		}
+	}
+	if r.SmallPerSecond > 0 {
+		meanReplicaCount := 3 + 2*m.Config.FiveReplicaShare
+		r.NodeCPUMicroseconds = 1e6 * cluster.CPUSeconds / window.GetSeconds() / r.SmallPerSecond / meanReplicaCount
+		r.ClientCPUMicroseconds = 1e6 * m.ClientCPUCores / r.SmallPerSecond
 	}
 	if m.Fault != nil {
 		m.Fault.summarize(m.Seconds, window)

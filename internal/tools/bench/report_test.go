@@ -37,7 +37,10 @@ func newMeasurements(clientIndex, clientCount, writeCount int, latency time.Dura
 func TestReportDerivesRatiosFromTheWindow(t *testing.T) {
 	m := newMeasurements(0, 1, 1000, time.Millisecond)
 	m.DiskProbes = []DiskProbe{{MiBPerSecond: 400}, {MiBPerSecond: 600}, {MiBPerSecond: 500}}
+	m.ClusterSeconds[0].CPUSeconds, m.ClusterSeconds[1].CPUSeconds, m.ClientCPUCores, m.Config.FiveReplicaShare = 9, 0.16, 0.02, 0.5
 	report := NewReport(m)
+	require.InDelta(t, 40, report.NodeCPUMicroseconds, 1e-9)
+	require.InDelta(t, 20, report.ClientCPUMicroseconds, 1e-9)
 	require.InDelta(t, 0.5, *report.DiskEfficiency, 1e-9)
 	require.InDelta(t, 1.1, *report.WriteAmplification, 1e-9)
 	require.InDelta(t, 1.264, *report.MaxWriteAmplification, 1e-3)

@@ -43,6 +43,8 @@ type Config struct {
 	Seed       uint64 `json:"seed"`
 	GroupCount int    `json:"groups"`
 
+	// IsUniform spreads small writes evenly over the groups, instead of by Zipf's law.
+	IsUniform bool `json:"uniform"`
 	// SmallRate is the mean of the open-loop Poisson arrivals, per second.
 	SmallRate float64 `json:"small_rate"`
 	// SmallInFlight, if positive, replaces SmallRate with a closed loop.

@@ -34,6 +34,9 @@ func newDistribution(config Config, getWeight func(group int) float64) distribut
 }
 
 func newSmallDistribution(config Config) distribution {
+	if config.IsUniform {
+		return newDistribution(config, func(int) float64 { return 1 })
+	}
 	return newDistribution(config, func(group int) float64 { return math.Pow(float64(group+1), -zipfExponent) })
 }
 

@@ -62,6 +62,12 @@ func TestClientsTogetherFollowTheGlobalDistribution(t *testing.T) {
 	require.Equal(t, config.ImportsInFlight, inFlight)
 }
 
+func TestUniformDistributionHasNoHotGroup(t *testing.T) {
+	config := NewConfig()
+	config.GroupCount, config.IsUniform = 4, true
+	require.Equal(t, []float64{1, 2, 3, 4}, newSmallDistribution(config).cumulative)
+}
+
 func TestHotGroupsGetTheirShareOfImports(t *testing.T) {
 	config := NewConfig()
 	config.GroupCount, config.HotImportShare = 1000, 0.5
