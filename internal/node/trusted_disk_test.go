@@ -1,6 +1,10 @@
 package node
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 func withTrustedDisk(n *testNode) { n.options.TrustsDisk = true }
 
@@ -66,4 +70,61 @@ func TestRestoredFilesOnATrustedDiskDoNotVote(t *testing.T) {
 			g.requireRecords(lagging, 0, []byte("acknowledged"))
 		}, withRealDirectory, func(n *testNode) { n.options.TrustsDisk = wasTrusted })
 	}
+}
+
+// The copy is detected at a start without the flag. A reboot follows, whose cause must not replace that evidence.
+func TestAddedTrustDoesNotLetADetectedCopyVote(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		holder, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		lagging.stop()
+		restored.stop()
+		restored.runScript(`cp -a $DIR $COPY`)
+		restored.start()
+		g.appendRecords([]byte("acknowledged"))
+		c.stopNodes()
+
+		restored.runScript(`rm -r $DIR; cp -a $COPY $DIR`)
+		lagging.start()
+		for _, isTrusted := range []bool{false, false, true, false, true} {
+			restored.stop()
+			restored.options.TrustsDisk = isTrusted
+			restored.startAfterReboot()
+			g.requireNoLeader(lagging, restored)
+		}
+		holder.start()
+		g.requireRecords(lagging, 0, []byte("acknowledged"))
+	}, withRealDirectory)
+}
+
+func TestTrustEndsTheWaitOfARebootedCopyThatHadCaughtUp(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		n.stop()
+		n.runScript(`cp -a $DIR $COPY; rm -r $DIR; mv $COPY $DIR`)
+		n.start()
+		g.appendRecords([]byte("acknowledged"))
+		waitUntil(t, "the replica is confirmed", func() bool { return n.countUnconfirmed() == 0 })
+		c.stopNodes()
+
+		c.nodes[1].start()
+		n.startAfterReboot()
+		g.requireNoLeader(c.nodes[1], n)
+		n.options.TrustsDisk = true
+		n.restart()
+		g.appendRecords([]byte("without node 0"))
+		g.requireRecords(n, 0, []byte("acknowledged"))
+	}, withRealDirectory)
+}
+
+func TestAddedTrustDoesNotHideALostLastFrameOfFormat3(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, damaged := c.createGroup(), c.nodes[2]
+		c.nodes[1].stop()
+		g.loseLastFrame(c.nodes[2:], []byte("an altered frame"))
+		damaged.start()
+		damaged.stop()
+		damaged.options.TrustsDisk = true
+		require.NoError(t, g.findLeaderWithoutHolder(damaged.start))
+	})
 }

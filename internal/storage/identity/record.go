@@ -34,7 +34,7 @@ type Record struct {
 	IsCopy bool `json:"is_copy,omitempty"`
 	// ConfirmedBy is ignored. Earlier releases wrote it, also in format 4.
 	ConfirmedBy []uint64 `json:"confirmed_by,omitempty"`
-	// CopyID changes with each start that was not provably current. It is nonzero if IsCopy was set at the last start.
+	// CopyID changes with each start that was not provably current. It is nonzero if IsCopy was set at the last start. See evidenceMask.
 	// MountID is Directory.ReadMountID at that start.
 	CopyID  uint64 `json:"copy_id,string,omitempty"`
 	MountID string `json:"mount_id,omitempty"`
