@@ -241,3 +241,15 @@ func TestRecordOfClusterVersion1OutlastsALaterOneWithItsKey(t *testing.T) {
 	requests[0].JobID = "other"
 	require.Empty(t, log.fetchRecords(requests[0]))
 }
+
+// Replicas of both releases number the records of an entry alike.
+func TestBatchOfReleaseA8ff57ebStoresTheSameRecords(t *testing.T) {
+	file := &api.ImportFile{Name: []byte("p"), Source: []byte("/p"), EntryFingerprint: 7, CorrectsOffset: new(uint64(2)), OriginalOffset: new(uint64(1))}
+	batch, hashes := &pb.Batch{KeyHash: HashKey("key"), JobId: "job", ImportFile: file}, [][]byte{}
+	for _, record := range applyKey(&pb.GroupState{}, batch, 3, 1, 1) {
+		hashes = append(hashes, record.KeyHash)
+	}
+	require.Equal(t, [][]byte{
+		HashKey("key"), HashKey("\xf8\x03jobp"), HashKey("\xf9\x03job/p"), HashKey("\xfc\x03job\x00\x00\x00\x00\x00\x00\x00\x07"), HashKey("\xfd\x03job\x00\x00\x00\x00\x00\x00\x00\x01"),
+	}, hashes)
+}
