@@ -43,6 +43,9 @@ Replicas prune independently, so a record that was unlisted for more than 30 day
 A check on a new leader can be followed by a commit on an old one, which ignores `checked_offset`. Making such an append invalid for the old release would have left
 a meaningless field in the protocol. The importer instead waits for cluster version 5, at which no old binary can lead. Earlier importers work throughout.
 
+A review on real processes showed that a8ff57eb's importer saved a renamed file again, with exit code 0, because it relied on the leader's fingerprints. Refusing all equal
+bytes of other runs would have blocked its ordinary resumes. The leader therefore keeps that importer's one fingerprint key, and uses it only to refuse.
+
 ## Measurements
 
 115,000 small files in one group, three nodes with 3 cores each on a machine that ran other tests (load 25 to 45). One run of each row, a8ff57eb first, so

@@ -97,7 +97,7 @@ func (d *importDecision) decide(find keyFinder) (importer.Verdict, *recordCollec
 			return verdict, c
 		}
 		c.addNarrowCandidates(d.File, d.findDigest(c))
-		return importer.DecideCommit(d.Request, c.listRecords()), c
+		return d.refuseRenamedFile(c, importer.DecideCommit(d.Request, c.listRecords())), c
 	}
 	c.addKeyOnlyRecords(d.File, d.Digest)
 	for index := range d.scans {
@@ -106,6 +106,29 @@ func (d *importDecision) decide(find keyFinder) (importer.Verdict, *recordCollec
 		}
 	}
 	return importer.DecideCommit(d.Request, c.listRecords()), c
+}
+
+// refuseRenamedFile covers the importer of release a8ff57eb, the only one that sends EntryFingerprint. It relied on the
+// leader to recognize a renamed file, and would now save that again. The fingerprint can only turn a save into a refusal.
+func (d *importDecision) refuseRenamedFile(c *recordCollector, verdict importer.Verdict) importer.Verdict {
+	if verdict.State != importer.StateSave || verdict.Record != nil || d.File.EntryFingerprint == 0 {
+		return verdict
+	}
+	saved, digest := c.find.get(deriveNumericKey(keyKindImportFingerprint, d.JobID, d.File.EntryFingerprint)), d.findDigest(c)
+	switch {
+	case saved == nil || saved.ImportFile.RunId == d.File.RunId || saved.ImportFile.NameIsId && d.File.NameIsId:
+		return verdict
+	case len(digest) == 0:
+		return importer.Verdict{State: importer.StateNeedsDigest}
+	case !slices.Equal(saved.Digest, digest):
+		return verdict
+	}
+	c.add(saved)
+	verdict = importer.Verdict{State: importer.StateAmbiguous, Cause: importer.CauseEqualBytes, Record: new(readImportRecord(saved))}
+	if d.File.HasHardLinks {
+		verdict.State = importer.StateConflict // It may be a further link, which --skip-ambiguous must not drop.
+	}
+	return verdict
 }
 
 // findDigest returns the request's digest, or else that of a collected record with its SHA-256, or nil.

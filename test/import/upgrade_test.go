@@ -3,6 +3,8 @@ package importtest
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -168,4 +170,21 @@ func TestImportsResumeAcrossRollingUpgrade(t *testing.T) {
 	require.Regexp(t, `7 files \(.*, and 1 of unknown size\)`, f.Run("import-status", "--job-id=j"))
 	require.Nil(t, clitest.RunJSONLines[fileOutput](f.Shell, "import-status", "--job-id=j", "--prefix=http", "--list")[0].SizeBytes)
 	f.withGroup("http").requireStates("0", "status.csv", "h")
+}
+
+func TestPreviousImporterSavesNoRenamedFileAgain(t *testing.T) {
+	t.Parallel()
+	c := startReleasedCluster(t, devtest.FourthRelease)
+	released := c.released
+	released.writeFiles("before=A", "after=B")
+	released.requireImport("before --job-id=j", "A")
+	upgradeNodes(t, c.Nodes...)
+	released.requireImport("after --job-id=j", "AB")
+	for _, name := range []string{"before", "after"} {
+		require.NoError(t, os.Rename(filepath.Join(released.Directory, name), filepath.Join(released.Directory, name+".done")))
+		released.requireRefusal(name+".done --job-id=j", `is ambiguous: equal bytes`, "AB")
+		released.requireImport(name+".done --job-id=j --skip-ambiguous", "AB")
+	}
+	require.NoError(t, os.Link(filepath.Join(released.Directory, "after.done"), filepath.Join(released.Directory, "link")))
+	released.requireRefusal("link --job-id=j --skip-ambiguous", `equal bytes`, "AB")
 }
