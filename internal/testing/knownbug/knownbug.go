@@ -1,4 +1,4 @@
-// Package knownbug marks the tests of the README's known issues as expected to fail.
+// Package knownbug marks the tests of docs/known-issues.md as expected to fail.
 package knownbug
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func ExpectFailure(t testing.TB, title string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatalf("the known issue %q no longer shows: make this a regular test, and remove the issue from README.md", title)
+		t.Fatalf("the known issue %q no longer shows: make this a regular test, and remove the issue from docs/known-issues.md", title)
 	}
 	t.Logf("expected failure, known issue %q: %v", title, violation)
 }
