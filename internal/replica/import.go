@@ -27,6 +27,8 @@ const (
 type scanKey struct {
 	groupID, raftTerm, jobHash, runID, checkedOffset uint64
 	term                                             logstore.KeyTerm
+	// hasID is set if the file has an ID. A record with that ID is among its matches, and one with another raises no doubt.
+	hasID bool
 }
 
 // doubtScan is one such search. No record through clearSequence matters to it, which keeps the appends of equal names or bytes linear.
@@ -68,7 +70,7 @@ func (d *importDecision) planScans(key scanKey, marks map[scanKey]uint64) {
 		return
 	}
 	file := d.File
-	key.jobHash, key.runID = xxh3.HashString(d.JobID), file.RunId
+	key.jobHash, key.runID, key.hasID = xxh3.HashString(d.JobID), file.RunId, file.NameIsId
 	addScan := func(term logstore.KeyTerm) {
 		if key.term, key.checkedOffset = term, *d.CheckedOffset; d.HasUncheckedDigest && term.Kind == logstore.TermDigest {
 			key.checkedOffset = 0
@@ -156,7 +158,7 @@ func (d *importDecision) addUncheckedRecords(c *recordCollector, scan *doubtScan
 			break
 		}
 		latestSequence = max(latestSequence, key.Result.GetSequence())
-		if isChecked || scan.runID != 0 && key.ImportFile.GetRunId() == scan.runID || !c.isOfJob(scan.term, key) {
+		if isChecked || scan.runID != 0 && key.ImportFile.GetRunId() == scan.runID || scan.hasID && key.ImportFile.GetNameIsId() || !c.isOfJob(scan.term, key) {
 			passedCount++
 			continue
 		}

@@ -185,6 +185,20 @@ func TestAppendsOfEqualFilesNeedLinearLookups(t *testing.T) {
 	}
 }
 
+func TestConcurrentAppendsOfEqualFilesWithIDsNeedLinearLookups(t *testing.T) {
+	const fileCount, maxLookupsPerFile = 500, 40
+	log := newImportLog()
+	appendFile := func(name string, nameIsID bool, runID uint64) importer.State {
+		file := &api.ImportFile{Name: []byte(name), NameIsId: nameIsID, Source: []byte("/" + name), RunId: runID}
+		return log.appendFile(importer.Request{JobID: "job", File: file, Digest: api.ComputeDigest([]byte("A")), CheckedOffset: new(uint64(0))}).State
+	}
+	for index := range uint64(fileCount) {
+		require.Equal(t, importer.StateSave, appendFile(fmt.Sprint(index), true, 1+index%2))
+	}
+	require.Less(t, log.lookupCount, fileCount*maxLookupsPerFile)
+	require.Equal(t, importer.StateAmbiguous, appendFile("without-id", false, 2))
+}
+
 func TestLookupsArePaged(t *testing.T) {
 	const fileCount = 1500
 	log, name := newImportLog(), make([]byte, 1000)
