@@ -26,6 +26,7 @@ func (r *Report) FormatRows() [][]any {
 		add("Imports", "%d acknowledged, %d failed, %d not replicated in time, %.0f in flight",
 			r.ImportCount, r.ImportErrorCount, r.Checks.UnreplicatedImportCount, r.MeanImportsInFlight)
 		add("  time of one", "p50 %v, p99 %v, max %v; oldest unfinished %v", r.ImportP50, r.ImportP99, r.ImportMax, r.UnfinishedImportMax)
+		add("  last replica", "p99 %v after the acknowledgement", r.ReplicaLagP99)
 	}
 	if r.Config.MediumRate > 0 {
 		add("Medium records", "%.0f MiB/s, p50 %v, p99 %v, max %v, %d failed", r.MediumMiBPerSecond, r.MediumP50, r.MediumP99, r.MediumMax, r.MediumErrorCount)
@@ -60,6 +61,8 @@ func (r *Report) FormatRows() [][]any {
 	add("Resources", "at most %.0f MiB RSS and %.1f cores per node; %.1f cores for the load", r.MaxRSSMiB, r.MaxNodeCPUCores, r.ClientCPUCores)
 	if r.Config.ImportsInFlight == 0 {
 		add("  per small write", "%.1f µs of CPU time on each replica, %.1f µs for the load", r.NodeCPUMicroseconds, r.ClientCPUMicroseconds)
+	} else {
+		add("  per imported GiB", "%.1f s of CPU time on all nodes together", r.NodeCPUSecondsPerGiB)
 	}
 	if len(r.FailedNodes) > 0 {
 		add("Failed nodes", "%v", r.FailedNodes)

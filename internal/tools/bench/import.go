@@ -121,12 +121,17 @@ func (d *driver) followImport(ctx context.Context, g *group, payload *workload.I
 		downloads.Go(func() { d.consumeImport(ctx, slots, g, offsets, payload.SizeBytes) })
 	}
 	downloads.Go(func() { d.consumeSlowly(ctx, g, offsets, payload.SizeBytes) })
-	if readTimes := d.waitForReplicas(ctx, g, offsets.to-1); len(readTimes) > 0 {
+	startTime := time.Now()
+	readTimes := d.waitForReplicas(ctx, g, offsets.to-1)
+	endTime := time.Now() // After a timeout or the end of the load, the lag is a lower bound.
+	if len(readTimes) > 0 {
 		// The time that it took to notice a dead replica is not the cluster's.
-		payload.MarkReplicated(len(readTimes), slices.MaxFunc(readTimes, time.Time.Compare))
+		endTime = slices.MaxFunc(readTimes, time.Time.Compare)
+		payload.MarkReplicated(len(readTimes), endTime)
 	} else if ctx.Err() == nil {
 		d.checks.update(func(checks *Checks) { checks.UnreplicatedImportCount++ })
 	}
+	payload.RecordReplicaLag(startTime, endTime)
 	retainedUntil := time.Now().Add(d.config.Retention)
 	if isSelected(int(payload.ID), d.config.ReadBackShare) {
 		_ = d.downloadImport(ctx, g, offsets) // It has recorded the error.

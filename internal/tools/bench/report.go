@@ -65,6 +65,8 @@ type Report struct {
 	// that of the load generator per small write. Both include the work for imports and reads.
 	NodeCPUMicroseconds   float64 `json:"node_cpu_us_per_write"`
 	ClientCPUMicroseconds float64 `json:"client_cpu_us_per_write"`
+	// NodeCPUSecondsPerGiB is the CPU time of all nodes together per GiB that imports sent. It includes the work for small writes.
+	NodeCPUSecondsPerGiB float64 `json:"node_cpu_s_per_gib"`
 	// FailedNodes lists the nodes that were down or restarted during the load.
 	FailedNodes []string `json:"failed_nodes"`
 	// SmallOnly covers the phase before the imports start.
@@ -115,6 +117,9 @@ func NewReport(m Measurements) *Report {
 		meanReplicaCount := 3 + 2*m.Config.FiveReplicaShare
 		r.NodeCPUMicroseconds = 1e6 * cluster.CPUSeconds / window.GetSeconds() / r.SmallPerSecond / meanReplicaCount
 		r.ClientCPUMicroseconds = 1e6 * m.ClientCPUCores / r.SmallPerSecond
+	}
+	if r.SentMiBPerSecond > 0 {
+		r.NodeCPUSecondsPerGiB = 1024 * cluster.CPUSeconds / window.GetSeconds() / r.SentMiBPerSecond
 	}
 	if m.Fault != nil {
 		m.Fault.summarize(m.Seconds, window)

@@ -41,6 +41,7 @@ func TestReportDerivesRatiosFromTheWindow(t *testing.T) {
 	report := NewReport(m)
 	require.InDelta(t, 40, report.NodeCPUMicroseconds, 1e-9)
 	require.InDelta(t, 20, report.ClientCPUMicroseconds, 1e-9)
+	require.InDelta(t, 1.6384, report.NodeCPUSecondsPerGiB, 1e-9)
 	require.InDelta(t, 0.5, *report.DiskEfficiency, 1e-9)
 	require.InDelta(t, 1.1, *report.WriteAmplification, 1e-9)
 	require.InDelta(t, 1.264, *report.MaxWriteAmplification, 1e-3)

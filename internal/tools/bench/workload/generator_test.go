@@ -145,6 +145,7 @@ func testOnlyReplicatedImportsAreGoodput(t *testing.T) {
 		switch payload.ID {
 		case 1:
 			payload.MarkReplicated(3, time.Now())
+			payload.RecordReplicaLag(time.Now(), time.Now().Add(time.Minute))
 		case 2: // Acknowledged, but missing on a replica.
 		case 3:
 			return errors.New("refused")
@@ -155,6 +156,7 @@ func testOnlyReplicatedImportsAreGoodput(t *testing.T) {
 	}})
 	require.EqualValues(t, 1000, sum.GetGoodputBytes())
 	require.EqualValues(t, 3000, sum.ReplicaBytes)
+	require.InEpsilon(t, 60_000, float64(sum.ReplicaLags.GetQuantile(0.99)), 0.05, "a lag counts in the second of its acknowledgement")
 	require.EqualValues(t, 2000, sum.AcknowledgedBytes)
 	require.EqualValues(t, 3000, sum.SentBytes)
 	require.EqualValues(t, 1, sum.Imports.CountFailures())

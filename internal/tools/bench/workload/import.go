@@ -156,3 +156,11 @@ func (p *Import) MarkReplicated(replicaCount int, replicationTime time.Time) {
 		second.ReplicaBytes += p.SizeBytes * int64(replicaCount)
 	})
 }
+
+// RecordReplicaLag records the wait for the replicas of an import that was acknowledged at startTime.
+func (p *Import) RecordReplicaLag(startTime, endTime time.Time) {
+	p.importer.recorder.update(startTime.Sub(p.importer.start), func(second *Second) {
+		second.ReplicaLags.AttemptCount++
+		second.ReplicaLags.RecordSuccess(endTime.Sub(startTime))
+	})
+}

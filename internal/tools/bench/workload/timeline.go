@@ -21,6 +21,8 @@ type Second struct {
 
 	// Imports holds the imports that were acknowledged or failed in this second.
 	Imports Latencies `json:"imports,omitzero"`
+	// ReplicaLags holds the time from each acknowledgement in this second until the last healthy replica held the import.
+	ReplicaLags Latencies `json:"replica_lags,omitzero"`
 	// SentBytes is the payload first sent in this second, without that of imports that failed later.
 	SentBytes int64 `json:"sent_bytes,omitempty"`
 	// AcknowledgedBytes is the payload of the imports acknowledged in this second.
@@ -41,6 +43,7 @@ func (s *Second) add(other Second) {
 	s.Affected.Add(other.Affected)
 	s.Importing.Add(other.Importing)
 	s.Imports.Add(other.Imports)
+	s.ReplicaLags.Add(other.ReplicaLags)
 	s.Medium.Add(other.Medium)
 	s.MediumBytes += other.MediumBytes
 	s.UnfinishedImportAge = max(s.UnfinishedImportAge, other.UnfinishedImportAge)
@@ -101,6 +104,7 @@ type Summary struct {
 	ImportP50                Milliseconds `json:"import_p50_ms"`
 	ImportP99                Milliseconds `json:"import_p99_ms"`
 	ImportMax                Milliseconds `json:"import_max_ms"`
+	ReplicaLagP99            Milliseconds `json:"replica_lag_p99_ms"`
 	UnfinishedImportMax      Milliseconds `json:"import_unfinished_max_ms"`
 	MeanImportsInFlight      float64      `json:"imports_in_flight_mean"`
 	SmallPerSecond           float64      `json:"small_per_s"`
@@ -133,6 +137,7 @@ func (t Timeline) Summarize(span Span) Summary {
 		ImportP50:                sum.Imports.GetQuantile(0.5),
 		ImportP99:                sum.Imports.GetQuantile(0.99),
 		ImportMax:                sum.Imports.GetQuantile(1),
+		ReplicaLagP99:            sum.ReplicaLags.GetQuantile(0.99),
 		UnfinishedImportMax:      Milliseconds(sum.UnfinishedImportAge.Milliseconds()),
 		MeanImportsInFlight:      float64(sum.ImportsInFlight) / seconds,
 		SmallPerSecond:           float64(sum.SmallCount) / seconds,
