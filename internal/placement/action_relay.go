@@ -72,10 +72,7 @@ func (p *peerServer) relayActions(ctx context.Context, request *metapb.RunAction
 	if err := p.checkCluster(request.Recipient.GetClusterId()); err != nil {
 		return nil, err
 	}
-	peer, err := p.service.connections.getPeer(request.RecipientAddress)
-	if err != nil {
-		return nil, err
-	}
+	peer := p.service.connections.getPeer(request.RecipientAddress)
 	request.RecipientAddress = ""
 	return peer.RunActions(ctx, request)
 }

@@ -28,15 +28,11 @@ func (s *Service) sendActions(ctx context.Context, batch *control.Batch) []*meta
 
 // sendActionsVia is sendActions through the node at address, which relays the batch unless it is the recipient.
 func (s *Service) sendActionsVia(ctx context.Context, batch *control.Batch, address string) []*metapb.ActionResult {
-	peer, err := s.connections.getPeer(address)
-	var response *metapb.RunActionsResponse
-	if err == nil {
-		request := &metapb.RunActionsRequest{Recipient: s.buildRecipient(batch.StoreID), Actions: batch.Actions, Addresses: batch.Addresses}
-		if address != batch.Address {
-			request.RecipientAddress = batch.Address
-		}
-		response, err = peer.RunActions(ctx, request)
+	request := &metapb.RunActionsRequest{Recipient: s.buildRecipient(batch.StoreID), Actions: batch.Actions, Addresses: batch.Addresses}
+	if address != batch.Address {
+		request.RecipientAddress = batch.Address
 	}
+	response, err := s.connections.getPeer(address).RunActions(ctx, request)
 	if err == nil && len(response.Results) != len(batch.Actions) {
 		err = api.Unknownf(api.Code_CODE_INTERNAL, "node %s returned %d results for %d actions", batch.Address, len(response.Results), len(batch.Actions))
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -105,12 +106,26 @@ func isWrongIdentity(identity *metapb.Identity, probe *metapb.ProbeRequest, chan
 	return isForeign || targetPrefix+identity.Address != channel.Target()
 }
 
-func (p *connectionPool) getPeer(address string) (metapb.PeerClient, error) {
-	channel, err := p.getChannel(address)
+// pooledChannel is the channel of one address. A failure to open it is the error of each call.
+type pooledChannel struct {
+	pool    *connectionPool
+	address string
+}
+
+func (c pooledChannel) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	channel, err := c.pool.getChannel(c.address)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return metapb.NewPeerClient(channel), nil
+	return channel.Invoke(ctx, method, request, response, options...)
+}
+
+func (pooledChannel) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, errors.ErrUnsupported // Both services have only unary methods.
+}
+
+func (p *connectionPool) getPeer(address string) metapb.PeerClient {
+	return metapb.NewPeerClient(pooledChannel{p, address})
 }
 
 // reconnect precedes a call whose failure counts as evidence that the node is

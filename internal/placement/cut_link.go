@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/milvale/sidelog/api"
@@ -35,7 +34,7 @@ func (r *reporter) needsRelayToLeader(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	err := r.relayToLeader(ctx, api.Refusedf(api.Code_CODE_NOT_LEADER, "no relay"), func(ctx context.Context, channel *grpc.ClientConn) error {
+	err := r.relayToLeader(ctx, api.Refusedf(api.Code_CODE_NOT_LEADER, "no relay"), func(ctx context.Context, channel pooledChannel) error {
 		ctx = metadata.AppendToOutgoingContext(api.WithClusterID(ctx, r.node.ClusterID()), forwardedKey, relayValue)
 		_, err := api.NewClusterClient(channel).ResolveGroups(ctx, &api.ResolveGroupsRequest{})
 		return err
@@ -109,10 +108,7 @@ func (l *leader) runLinkCheck(ctx context.Context) {
 
 // reachesMoreStores compares peerID with this node, which probes last, so that a store that is starting causes no transfer.
 func (s *Service) reachesMoreStores(ctx context.Context, peerID uint64, storeIDs []uint64) bool {
-	peer, err := s.connections.getPeer(s.getAddress(peerID))
-	if err != nil {
-		return false
-	}
+	peer := s.connections.getPeer(s.getAddress(peerID))
 	callCtx, cancel := context.WithTimeout(ctx, cutLinkTimeout)
 	defer cancel()
 	response, _ := peer.CountReachableStores(callCtx, &metapb.CountReachableStoresRequest{Recipient: s.buildRecipient(peerID), StoreIds: storeIDs}) // nil on an error

@@ -2,13 +2,9 @@ package placement
 
 import (
 	"context"
-	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -103,7 +99,7 @@ func (s *Service) requestAdoption(ctx context.Context, generation uint64, groups
 	control.SortForAdoption(groups)
 	for start := 0; start == 0 || start < len(groups); start += replicasPerReport {
 		page := groups[start:min(start+replicasPerReport, len(groups))]
-		err := s.callLeader(ctx, func(ctx context.Context, channel *grpc.ClientConn) error {
+		err := s.callLeader(ctx, func(ctx context.Context, channel pooledChannel) error {
 			_, err := metapb.NewPeerClient(channel).AdoptGroups(ctx, &metapb.FormerGroups{ClusterId: s.node.ClusterID(), MetaGeneration: generation, Groups: page})
 			return err
 		})
@@ -141,16 +137,14 @@ func (p *peerServer) ListFormerGroups(ctx context.Context, recipient *metapb.Rec
 
 // collectFormerGroups returns the groups of the lost stores on the nodes that answer, and the error of one that does not.
 func (s *Service) collectFormerGroups(ctx context.Context, addresses map[uint64]string) (groups []*pb.Descriptor, _ error) {
-	var mu sync.Mutex
-	failures := s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
-		response, err := peer.ListFormerGroups(ctx, s.buildRecipient(storeID))
-		mu.Lock()
-		defer mu.Unlock()
-		groups = append(groups, response.GetGroups()...)
-		return describeSourceError(addresses[storeID], err)
+	responses, failures := callStores(s, addresses, func(peer metapb.PeerClient, recipient *metapb.Recipient) (*metapb.FormerGroups, error) {
+		return peer.ListFormerGroups(ctx, recipient)
 	})
-	for err := range maps.Values(failures) {
-		return groups, err
+	for _, response := range responses {
+		groups = append(groups, response.Groups...)
+	}
+	for storeID, err := range failures {
+		return groups, describeSourceError(addresses[storeID], err)
 	}
 	return groups, nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/health"
+	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -41,7 +42,7 @@ func (l *leader) queryHealth(ctx context.Context, query healthQuery) map[uint64]
 	deadline := time.Now().Add(pb.MaxReplicaLag)
 	for delay := minHealthRetryDelay; ; delay = min(2*delay, maxHealthRetryDelay) {
 		isLast := !time.Now().Before(deadline)
-		inventory := l.service.takeInventory(ctx, addresses, query.prefix)
+		inventory := l.service.takeInventory(ctx, addresses, &metapb.ListReplicasRequest{Prefix: query.prefix})
 		for storeID := range inventory.failures {
 			delete(addresses, storeID)
 		}

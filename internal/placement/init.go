@@ -151,11 +151,7 @@ func (s *Service) inviteJoinNodes(ctx context.Context) []uint64 {
 	var invitations errgroup.Group
 	for i, address := range addresses {
 		invitations.Go(func() error {
-			peer, err := s.connections.getPeer(address)
-			if err != nil {
-				return err
-			}
-			invited, err := peer.Adopt(ctx, identity)
+			invited, err := s.connections.getPeer(address).Adopt(ctx, identity)
 			storeIDs[i] = invited.GetStoreId()
 			return err
 		})

@@ -28,15 +28,6 @@ type inventory struct {
 
 func (i inventory) isStoreFull(storeID uint64) bool { return i.isFull[storeID] }
 
-// takeInventory lists the replicas of the groups with that name prefix on the stores of addresses.
-func (s *Service) takeInventory(ctx context.Context, addresses map[uint64]string, prefix string) inventory {
-	return s.listStoreReplicas(ctx, addresses, prefix, false)
-}
-
-func (s *Service) listStoreReplicas(ctx context.Context, addresses map[uint64]string, prefix string, omitFollowers bool) inventory {
-	return s.collectReplicas(ctx, addresses, &metapb.ListReplicasRequest{Prefix: prefix, OmitFollowers: omitFollowers})
-}
-
 // listOwnReplicas returns this node's replica of the group, or all its replicas if groupID is 0.
 func (s *Service) listOwnReplicas(ctx context.Context, groupID uint64) ([]*pb.ReplicaSummary, error) {
 	if groupID == 0 {
@@ -49,47 +40,44 @@ func (s *Service) listOwnReplicas(ctx context.Context, groupID uint64) ([]*pb.Re
 	return []*pb.ReplicaSummary{replica}, err
 }
 
-// collectReplicas sends template to the stores of addresses.
-func (s *Service) collectReplicas(ctx context.Context, addresses map[uint64]string, template *metapb.ListReplicasRequest) inventory {
-	var mu sync.Mutex
-	replicas, isFull := map[uint64]map[uint64]*pb.ReplicaSummary{}, map[uint64]bool{}
-	failures := s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
+// takeInventory lists the replicas that template selects on the stores of addresses.
+func (s *Service) takeInventory(ctx context.Context, addresses map[uint64]string, template *metapb.ListReplicasRequest) inventory {
+	responses, failures := callStores(s, addresses, func(peer metapb.PeerClient, recipient *metapb.Recipient) (*metapb.ListReplicasResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 		defer cancel()
-		s.connections.reconnect(ctx, addresses[storeID])
+		s.connections.reconnect(ctx, addresses[recipient.StoreId])
 		request := template.CloneVT()
-		request.Recipient = s.buildRecipient(storeID)
-		response, err := peer.ListReplicas(ctx, request)
-		mu.Lock()
-		defer mu.Unlock()
-		isFull[storeID] = health.IsFull(response.GetSpace())
-		for _, replica := range response.GetReplicas() {
+		request.Recipient = recipient
+		return peer.ListReplicas(ctx, request)
+	})
+	replicas, isFull := map[uint64]map[uint64]*pb.ReplicaSummary{}, map[uint64]bool{}
+	for storeID, response := range responses {
+		isFull[storeID] = health.IsFull(response.Space)
+		for _, replica := range response.Replicas {
 			groupID := replica.Group.GetGroupId()
 			if replicas[groupID] == nil {
 				replicas[groupID] = map[uint64]*pb.ReplicaSummary{}
 			}
 			replicas[groupID][storeID] = replica
 		}
-		return err
-	})
+	}
 	return inventory{replicas: replicas, failures: failures, isFull: isFull}
 }
 
-// callStores runs call concurrently for the stores of addresses, and returns the failures by store.
-func (s *Service) callStores(addresses map[uint64]string, call func(storeID uint64, peer metapb.PeerClient) error) map[uint64]error {
-	storeIDs := slices.Collect(maps.Keys(addresses))
-	results := mapConcurrently(storeIDs, storeConcurrency, func(storeID uint64) error {
-		peer, err := s.connections.getPeer(addresses[storeID])
+// callStores runs call concurrently for the stores of addresses. It returns the responses and the failures by store.
+func callStores[Response any](s *Service, addresses map[uint64]string, call func(metapb.PeerClient, *metapb.Recipient) (Response, error)) (map[uint64]Response, map[uint64]error) {
+	var mu sync.Mutex
+	responses, failures := map[uint64]Response{}, map[uint64]error{}
+	mapConcurrently(slices.Collect(maps.Keys(addresses)), storeConcurrency, func(storeID uint64) error {
+		response, err := call(s.connections.getPeer(addresses[storeID]), s.buildRecipient(storeID))
+		mu.Lock()
+		defer mu.Unlock()
 		if err != nil {
-			return err
+			failures[storeID] = api.AsError(err)
+		} else {
+			responses[storeID] = response
 		}
-		return call(storeID, peer)
+		return err
 	})
-	failures := map[uint64]error{}
-	for i, err := range results {
-		if err != nil {
-			failures[storeIDs[i]] = api.AsError(err)
-		}
-	}
-	return failures
+	return responses, failures
 }

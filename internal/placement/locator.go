@@ -244,8 +244,8 @@ func runOnLeader[Request, Response any](
 		var err error
 		// answer is the error that the meta leader's handler has returned, if any.
 		var answer *api.Error
-		forward := func(value string) func(context.Context, *grpc.ClientConn) error {
-			return func(ctx context.Context, channel *grpc.ClientConn) (err error) {
+		forward := func(value string) func(context.Context, pooledChannel) error {
+			return func(ctx context.Context, channel pooledChannel) (err error) {
 				ctx = metadata.AppendToOutgoingContext(api.WithClusterID(ctx, s.node.ClusterID()), forwardedKey, value)
 				response, err = remote(api.NewClusterClient(channel), ctx, request)
 				if len(status.Convert(err).Details()) > 0 {
@@ -297,7 +297,7 @@ func isRelayed(ctx context.Context) bool {
 
 // relayToLeader makes call through a meta replica that answered the last search, because the link to the
 // leader alone may be cut. If that replica reaches no leader either, the error has the message of refusal.
-func (s *Service) relayToLeader(ctx context.Context, refusal error, call func(context.Context, *grpc.ClientConn) error) error {
+func (s *Service) relayToLeader(ctx context.Context, refusal error, call func(context.Context, pooledChannel) error) error {
 	unreachable := s.locator.listUnreachable()
 	if len(unreachable) == 0 || ctx.Err() != nil {
 		return refusal
@@ -308,11 +308,8 @@ func (s *Service) relayToLeader(ctx context.Context, refusal error, call func(co
 	if len(relays) == 0 {
 		return refusal
 	}
-	channel, err := s.connections.getChannel(relays[rand.IntN(len(relays))])
-	if err != nil {
-		return refusal
-	}
-	if err = call(ctx, channel); err != nil && isLeaderLost(api.AsError(err)) {
+	err := call(ctx, pooledChannel{s.connections, relays[rand.IntN(len(relays))]})
+	if err != nil && isLeaderLost(api.AsError(err)) {
 		return &api.Error{Code: api.Code_CODE_NOT_LEADER, Outcome: api.AsError(err).Outcome, Message: refusal.Error()}
 	}
 	return err
@@ -332,19 +329,15 @@ func (s *Service) refuseAsFollower() error {
 // callLeader makes one call to the meta leader. If the leader is unknown,
 // unreachable, deposed or replaced by a node of another cluster,
 // the error's code is NOT_LEADER.
-func (s *Service) callLeader(ctx context.Context, call func(context.Context, *grpc.ClientConn) error) error {
+func (s *Service) callLeader(ctx context.Context, call func(context.Context, pooledChannel) error) error {
 	route, err := s.findLeader(ctx)
 	if err != nil {
 		return api.Refusedf(api.Code_CODE_NOT_LEADER, "%v", err)
 	}
-	channel, err := s.connections.getChannel(route.address)
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(route.superseded, cancel)()
-	failure := api.AsError(call(ctx, channel))
+	failure := api.AsError(call(ctx, pooledChannel{s.connections, route.address}))
 	if failure == nil {
 		return nil
 	}

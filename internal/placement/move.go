@@ -17,13 +17,9 @@ func (s *Service) MoveLeader(ctx context.Context, request *api.MoveLeaderRequest
 
 func (l *leader) moveLeader(ctx context.Context, request *api.MoveLeaderRequest) (*api.Route, error) {
 	isDone := func(route *api.Route) bool { return route.Leader == request.ToAddress }
-	route, err := l.changeRoute(ctx, request.Group, func(c *control.Controller) (groupID uint64, _ error) {
-		err := l.changeSetting(ctx, settingKey{groupName: request.Group}, c.IsLeaderMoveRepeated(request), func() (err error) {
-			groupID, err = c.MoveLeader(request)
-			return err
-		})
-		return groupID, err
-	}, isDone)
+	route, err := l.changeRoute(ctx, request.Group,
+		func(c *control.Controller) bool { return c.IsLeaderMoveRepeated(request) },
+		func(c *control.Controller) (uint64, error) { return c.MoveLeader(request) }, isDone)
 	if err == nil && !isDone(route) {
 		return nil, api.Unknownf(api.Code_CODE_UNAVAILABLE, "node %s has not become the leader of group %q within %v", request.ToAddress, request.Group, actionTimeout)
 	}
@@ -40,11 +36,7 @@ func (s *Service) MoveReplica(ctx context.Context, request *api.MoveReplicaReque
 
 func (l *leader) moveReplica(ctx context.Context, request *api.MoveReplicaRequest) (*api.Route, error) {
 	isDone := func(route *api.Route) bool { return route.IsReplicaMoved(request.FromAddress, request.ToAddress) }
-	return l.changeRoute(ctx, request.Group, func(c *control.Controller) (groupID uint64, _ error) {
-		err := l.changeSetting(ctx, settingKey{groupName: request.Group}, c.IsReplicaMoveRepeated(request), func() (err error) {
-			groupID, err = c.MoveReplica(request)
-			return err
-		})
-		return groupID, err
-	}, isDone)
+	return l.changeRoute(ctx, request.Group,
+		func(c *control.Controller) bool { return c.IsReplicaMoveRepeated(request) },
+		func(c *control.Controller) (uint64, error) { return c.MoveReplica(request) }, isDone)
 }

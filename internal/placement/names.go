@@ -86,11 +86,7 @@ func (s *Service) revokeNames(ctx context.Context, request *metapb.ReportRequest
 func (l *leader) revokeRefusedNames(ctx context.Context, status *api.NodeStatus) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout/2) // The node must still receive the refusal.
 	defer cancel()
-	peer, err := l.service.connections.getPeer(status.Address)
-	if err != nil {
-		return
-	}
-	recipient := l.service.buildRecipient(status.StoreId)
+	peer, recipient := l.service.connections.getPeer(status.Address), l.service.buildRecipient(status.StoreId)
 	response, _ := peer.ListReplicas(ctx, &metapb.ListReplicasRequest{Recipient: recipient}) // nil if unreachable
 	var groupIDs []uint64
 	var round uint64
@@ -107,11 +103,10 @@ func (s *Service) relayRevocations(addresses map[uint64]string, groupIDs []uint6
 	ctx, cancel := context.WithTimeout(s.ctx, s.config.DeadAfter)
 	defer cancel()
 	for {
-		failures := s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
+		_, failures := callStores(s, addresses, func(peer metapb.PeerClient, recipient *metapb.Recipient) (*metapb.RevokeNamesResponse, error) {
 			ctx, cancel := context.WithTimeout(ctx, actionTimeout)
 			defer cancel()
-			_, err := peer.RevokeNames(ctx, &metapb.RevokeNamesRequest{Recipient: s.buildRecipient(storeID), GroupIds: groupIDs})
-			return err
+			return peer.RevokeNames(ctx, &metapb.RevokeNamesRequest{Recipient: recipient, GroupIds: groupIDs})
 		})
 		maps.DeleteFunc(addresses, func(storeID uint64, _ string) bool { return failures[storeID] == nil })
 		if len(addresses) == 0 || !wakeup.Sleep(ctx, control.ReportInterval) {

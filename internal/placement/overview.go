@@ -7,7 +7,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -80,12 +79,11 @@ func (s *Service) fetchOverview(ctx context.Context, maxAge time.Duration) (*api
 		}
 		// The probe keeps a paused node from using up the timeout of the collection.
 		identity, err := s.probe(ctx, address, &metapb.ProbeRequest{})
-		peer, peerErr := s.connections.getPeer(address)
-		if err != nil || peerErr != nil || identity.ClusterId != s.node.ClusterID() {
+		if err != nil || identity.ClusterId != s.node.ClusterID() {
 			continue
 		}
 		callCtx, cancel := context.WithTimeout(ctx, collectionTimeout)
-		status, err := peer.CollectOverview(callCtx, &metapb.CollectOverviewRequest{Recipient: s.buildRecipient(identity.StoreId), MaxAgeMs: uint32(maxAge.Milliseconds())})
+		status, err := s.connections.getPeer(address).CollectOverview(callCtx, &metapb.CollectOverviewRequest{Recipient: s.buildRecipient(identity.StoreId), MaxAgeMs: uint32(maxAge.Milliseconds())})
 		if cancel(); err == nil {
 			return status, nil
 		}
@@ -173,20 +171,15 @@ func (s *Service) refreshSurvey(ctx context.Context, nodes []*api.NodeStatus) {
 func (s *Service) surveyStores(ctx context.Context, addresses map[uint64]string) *surveyRound {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	var mu sync.Mutex
-	var parts []*api.Overview
-	result := &surveyRound{startTime: time.Now(), responses: map[uint64]*metapb.SurveyResponse{}}
-	s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
-		s.connections.reconnect(ctx, addresses[storeID])
-		response, err := peer.Survey(ctx, &metapb.SurveyRequest{Recipient: s.buildRecipient(storeID)})
-		if err != nil {
-			return err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		result.responses[storeID], parts = response, append(parts, response.Overview)
-		return nil
+	result := &surveyRound{startTime: time.Now()}
+	result.responses, _ = callStores(s, addresses, func(peer metapb.PeerClient, recipient *metapb.Recipient) (*metapb.SurveyResponse, error) {
+		s.connections.reconnect(ctx, addresses[recipient.StoreId])
+		return peer.Survey(ctx, &metapb.SurveyRequest{Recipient: recipient})
 	})
+	var parts []*api.Overview
+	for _, response := range result.responses {
+		parts = append(parts, response.Overview)
+	}
 	result.merged = overview.Merge(parts)
 	return result
 }
@@ -225,13 +218,10 @@ func (s *Service) GetGroupOverview(ctx context.Context, request *api.GetGroupOve
 	if len(inventory.Replicas[route.GroupId]) == 0 {
 		return overview.DescribeUnreachableGroup(route, startTime), nil
 	}
-	var surveyed *metapb.SurveyResponse
 	storeID := inventory.FindBestReplica(route.GroupId)
-	if peer, err := s.connections.getPeer(addresses[storeID]); err == nil {
-		ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-		defer cancel()
-		surveyed, _ = peer.Survey(ctx, &metapb.SurveyRequest{Recipient: s.buildRecipient(storeID), GroupId: route.GroupId}) // The result says what is missing.
-	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	surveyed, _ := s.connections.getPeer(addresses[storeID]).Survey(ctx, &metapb.SurveyRequest{Recipient: s.buildRecipient(storeID), GroupId: route.GroupId}) // The result says what is missing.
 	group := inventory.BuildGroup(route.GroupId, surveyed.GetGroup())
 	group.TimeUnixMs = startTime.UnixMilli()
 	return group, nil

@@ -103,7 +103,7 @@ func listSurveyedNodes(addresses map[uint64]string, records map[uint64]*metapb.S
 func (s *Service) takeOverviewInventory(ctx context.Context, timeout time.Duration, addresses map[uint64]string, prefix string, omitFollowers bool) overview.Inventory {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	inventory := s.listStoreReplicas(ctx, addresses, prefix, omitFollowers)
+	inventory := s.takeInventory(ctx, addresses, &metapb.ListReplicasRequest{Prefix: prefix, OmitFollowers: omitFollowers})
 	return overview.Inventory{
 		Replicas: inventory.replicas, GetAddress: s.getAddress, IsFull: inventory.isStoreFull, OutageDuration: s.locator.getOutage(),
 		IsReachable: func(storeID uint64) bool { return addresses[storeID] != "" && inventory.failures[storeID] == nil },

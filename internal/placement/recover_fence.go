@@ -2,10 +2,7 @@ package placement
 
 import (
 	"context"
-	"sync"
 	"time"
-
-	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -25,19 +22,17 @@ const (
 // fenceStores fences the former group on the stores of addresses. It returns their
 // replicas, and whether each store has kept its fence since an earlier call.
 func (s *Service) fenceStores(ctx context.Context, recovery *metapb.Recovery, addresses map[uint64]string) (replicas map[uint64]*pb.ReplicaSummary, wereFenced bool, _ error) {
-	var mu sync.Mutex
+	responses, failures := callStores(s, addresses, func(peer metapb.PeerClient, recipient *metapb.Recipient) (*metapb.FenceReplicaResponse, error) {
+		return peer.FenceReplica(ctx, &metapb.FenceReplicaRequest{Recipient: recipient, Recovery: recovery})
+	})
+	for storeID, err := range failures {
+		return nil, false, describeSourceError(addresses[storeID], err)
+	}
 	replicas, wereFenced = map[uint64]*pb.ReplicaSummary{}, true
-	failures := s.callStores(addresses, func(storeID uint64, peer metapb.PeerClient) error {
-		response, err := peer.FenceReplica(ctx, &metapb.FenceReplicaRequest{Recipient: s.buildRecipient(storeID), Recovery: recovery})
-		mu.Lock()
-		defer mu.Unlock()
-		if wereFenced = wereFenced && response.GetWasFenced(); response.GetReplica() != nil {
+	for storeID, response := range responses {
+		if wereFenced = wereFenced && response.WasFenced; response.Replica != nil {
 			replicas[storeID] = response.Replica
 		}
-		return describeSourceError(addresses[storeID], err)
-	})
-	for _, err := range failures {
-		return nil, false, err
 	}
 	return replicas, wereFenced, nil
 }
@@ -64,7 +59,7 @@ func (s *Service) unfenceAfterFailure(recovery *metapb.Recovery) {
 	for wakeup.Sleep(s.ctx, fencePollInterval) {
 		generation := s.getGeneration()
 		var state *metapb.RecoveryState
-		err := s.callLeader(s.ctx, func(ctx context.Context, channel *grpc.ClientConn) (err error) {
+		err := s.callLeader(s.ctx, func(ctx context.Context, channel pooledChannel) (err error) {
 			ctx, cancel := context.WithTimeout(ctx, metaTimeout)
 			defer cancel()
 			state, err = metapb.NewPeerClient(channel).GetRecoveryState(ctx, recovery)

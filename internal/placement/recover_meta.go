@@ -266,7 +266,7 @@ func (s *Service) startGeneration(ctx context.Context, surveyed survey, formerGr
 func (s *Service) rebuildCatalog(ctx context.Context, controller *control.Controller) {
 	addresses := s.node.ListAddresses()
 	addresses[s.node.StoreID()] = s.config.Address
-	inventory := s.takeInventory(ctx, addresses, "")
+	inventory := s.takeInventory(ctx, addresses, &metapb.ListReplicasRequest{})
 	reachable := maps.Clone(addresses)
 	maps.DeleteFunc(reachable, func(storeID uint64, _ string) bool { return inventory.failures[storeID] != nil })
 	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)

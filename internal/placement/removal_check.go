@@ -16,11 +16,7 @@ func (s *Service) sendChecks(ctx context.Context, batch *control.Batch) []*metap
 	for _, action := range batch.Actions {
 		request.Ranges = append(request.Ranges, &metapb.IndexRange{GroupId: action.GroupId})
 	}
-	peer, err := s.connections.getPeer(batch.Address)
-	var response *metapb.CheckReplicasResponse
-	if err == nil {
-		response, err = peer.CheckReplicas(ctx, request)
-	}
+	response, err := s.connections.getPeer(batch.Address).CheckReplicas(ctx, request)
 	if err == nil && len(response.Results) != len(batch.Actions) {
 		err = api.Unknownf(api.Code_CODE_INTERNAL, "node %s returned %d results for %d checks", batch.Address, len(response.Results), len(batch.Actions))
 	}

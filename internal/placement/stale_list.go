@@ -19,11 +19,7 @@ func (s *Service) listStaleGroups(ctx context.Context, request *api.ListGroupsRe
 	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(api.WithClusterID(ctx, s.node.ClusterID()), forwardedKey, "1"), probeTimeout)
 	defer cancel()
 	return mergePages(append(pages, mapConcurrently(s.listMetaAddresses(ctx), maxJoinProbes, func(address string) *api.Routes {
-		channel, err := s.connections.getChannel(address)
-		if err != nil {
-			return nil
-		}
-		page, _ := api.NewClusterClient(channel).ListGroups(ctx, request) // nil if unreachable
+		page, _ := api.NewClusterClient(pooledChannel{s.connections, address}).ListGroups(ctx, request) // nil if unreachable
 		return page
 	})...))
 }

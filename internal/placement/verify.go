@@ -170,7 +170,7 @@ func (v *verification) checkHealth(ctx context.Context) {
 // listReplicas starts an attempt on each pending group, or at first on all groups.
 func (v *verification) listReplicas(ctx context.Context) {
 	v.inspect(v.refreshStores)
-	inventory := v.service.takeInventory(ctx, v.reachable, v.prefix)
+	inventory := v.service.takeInventory(ctx, v.reachable, &metapb.ListReplicasRequest{Prefix: v.prefix})
 	v.recordFailures(inventory.failures)
 	// The configurations are read second, so every listed group is in them unless it was deleted.
 	var configs map[uint64]*pb.Descriptor
@@ -236,20 +236,21 @@ func (v *verification) checkReplicas(ctx context.Context) {
 		check.hasCommon = common.FromIndex <= common.ThroughIndex
 	}
 	var mu sync.Mutex
-	v.recordFailures(v.service.callStores(v.reachable, func(storeID uint64, peer metapb.PeerClient) error {
-		for chunk := range slices.Chunk(ranges[storeID], rangesPerCall) {
-			response, err := peer.CheckReplicas(ctx, &metapb.CheckReplicasRequest{Recipient: v.service.buildRecipient(storeID), Ranges: chunk})
+	_, failures := callStores(v.service, v.reachable, func(peer metapb.PeerClient, recipient *metapb.Recipient) (any, error) {
+		for chunk := range slices.Chunk(ranges[recipient.StoreId], rangesPerCall) {
+			response, err := peer.CheckReplicas(ctx, &metapb.CheckReplicasRequest{Recipient: recipient, Ranges: chunk})
 			if err != nil {
-				return err
+				return nil, err
 			}
 			mu.Lock()
 			for i, result := range response.Results[:min(len(response.Results), len(chunk))] {
-				v.pending[chunk[i].GroupId].results[storeID] = result
+				v.pending[chunk[i].GroupId].results[recipient.StoreId] = result
 			}
 			mu.Unlock()
 		}
-		return nil
-	}))
+		return nil, nil
+	})
+	v.recordFailures(failures)
 	v.inspect(func(c *control.Controller) {
 		for groupID, check := range v.pending {
 			config := c.GetConfig(groupID)
@@ -348,17 +349,16 @@ func (v *verification) recordReplica(groupID uint64, subject string, check *pb.R
 
 func (v *verification) findOrphans(ctx context.Context) {
 	v.inspect(v.refreshStores)
-	var mu sync.Mutex
-	v.recordFailures(v.service.callStores(v.reachable, func(storeID uint64, peer metapb.PeerClient) error {
-		orphans, err := peer.FindOrphans(ctx, v.service.buildRecipient(storeID))
-		mu.Lock()
-		defer mu.Unlock()
-		for _, fileName := range orphans.GetFileNames() {
+	responses, failures := callStores(v.service, v.reachable, func(peer metapb.PeerClient, recipient *metapb.Recipient) (*metapb.FindOrphansResponse, error) {
+		return peer.FindOrphans(ctx, recipient)
+	})
+	for storeID, orphans := range responses {
+		for _, fileName := range orphans.FileNames {
 			v.response.OrphanCount++
 			v.recordError(nodeSubject, "node %s: side file %q has no reference", v.addresses[storeID], fileName)
 		}
-		return err
-	}))
+	}
+	v.recordFailures(failures)
 }
 
 func (v *verification) recordFailures(failures map[uint64]error) {

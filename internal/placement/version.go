@@ -40,10 +40,8 @@ func CheckPeerVersions(clusterID uint64, addresses []string, dialOptions []grpc.
 	probes, ctx := errgroup.WithContext(ctx)
 	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
 		probes.Go(func() error {
-			if peer, err := connections.getPeer(address); err == nil {
-				if identity, err := peer.Probe(ctx, &metapb.ProbeRequest{}); err == nil && identity.ClusterId == clusterID {
-					return checkPeerVersion(identity)
-				}
+			if identity, err := connections.getPeer(address).Probe(ctx, &metapb.ProbeRequest{}); err == nil && identity.ClusterId == clusterID {
+				return checkPeerVersion(identity)
 			}
 			return nil
 		})

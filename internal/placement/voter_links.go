@@ -82,10 +82,7 @@ func (s *Service) describeDisconnectedGroups(ctx context.Context, verdicts []hea
 
 // probeLink reports whether the store at sourceAddress reaches l.targetID.
 func (s *Service) probeLink(ctx context.Context, l link, sourceAddress string) bool {
-	peer, err := s.connections.getPeer(sourceAddress)
-	if err != nil {
-		return false
-	}
+	peer := s.connections.getPeer(sourceAddress)
 	ctx, cancel := context.WithTimeout(ctx, inventoryTimeout)
 	defer cancel()
 	response, err := peer.CountReachableStores(ctx, &metapb.CountReachableStoresRequest{Recipient: s.buildRecipient(l.sourceID), StoreIds: []uint64{l.targetID}})
