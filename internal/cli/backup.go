@@ -55,7 +55,7 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 			"revoked certificates and, if it restores all groups into a cluster without any, the default retention.",
 		Args: requireArgs(1, math.MaxInt),
 		RunE: func(command *cobra.Command, args []string) (err error) {
-			restore.Groups, restore.Generation, restore.Timeout = args[1:], getGenerationFlag(command), options.timeout
+			restore.Groups, restore.Timeout = args[1:], options.timeout
 			if restore.Retention, err = retention.buildPolicy(); err != nil {
 				return err
 			}
@@ -81,7 +81,7 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&restore.AllowDrop, "allow-drop", false, "restore a group even if its retention drops records at once")
 	flags.BoolVar(&retention.useClusterDefault, "cluster-default", false, "follow the cluster's default retention")
 	retention.addFlags(flags)
-	addGenerationFlag(command, "restore this generation, which may be partial")
+	addGenerationFlag(command, &restore.Generation, "restore the generation with this `number`, which may be partial")
 	return command
 }
 

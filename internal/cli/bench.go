@@ -3,7 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"io"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -47,7 +46,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 			if report == nil {
 				return err
 			}
-			return errors.Join(options.printBenchReport(command.OutOrStdout(), report), err)
+			return errors.Join(options.printBenchReport(command, report), err)
 		},
 	}
 	options.addClientFlags(command)
@@ -244,11 +243,7 @@ func newBenchLinkCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if options.json {
-				return printJSON(command.OutOrStdout(), result)
-			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "sent %.0f MiB/s, received %.0f MiB/s\n", result.SentMiBPerSecond, result.ReceivedMiBPerSecond)
-			return err
+			return options.printResult(command, result, "sent %.0f MiB/s, received %.0f MiB/s", result.SentMiBPerSecond, result.ReceivedMiBPerSecond)
 		},
 	}
 	command.Flags().DurationVar(&probe.Duration, "duration", 10*time.Second, "length of the measurement, after a tenth as much warm-up")
@@ -273,18 +268,14 @@ func newBenchMergeCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return options.printBenchReport(command.OutOrStdout(), report)
+			return options.printBenchReport(command, report)
 		},
 	}
 }
 
 // printBenchReport returns an error if the run found any.
-func (o *globalOptions) printBenchReport(output io.Writer, report *bench.Report) (err error) {
-	if o.json {
-		err = printJSON(output, report)
-	} else {
-		err = printTable(output, report.FormatRows())
-	}
+func (o *globalOptions) printBenchReport(command *cobra.Command, report *bench.Report) error {
+	err := o.printRows(command, report, report.FormatRows())
 	if report.VerifyErrorCount > 0 {
 		return fmt.Errorf("%d checks failed:\n%s", report.VerifyErrorCount, strings.Join(report.Checks.Errors, "\n"))
 	}

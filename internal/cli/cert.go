@@ -16,18 +16,13 @@ const (
 )
 
 func newCertCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "cert",
-		Short: "Create and revoke TLS certificates of nodes and clients",
-		Example: "  sidelog cert create-ca\n" +
-			"  sidelog cert create-node localhost 127.0.0.1\n" +
-			"  sidelog cert create-client admin --role admin\n" +
-			"  sidelog cert create-client importer --role write:metrics.",
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
-	command.AddCommand(newCreateAuthorityCommand(options), newCreateNodeCertCommand(options), newCreateClientCertCommand(options),
+	command := newParentCommand("cert", "Create and revoke TLS certificates of nodes and clients",
+		newCreateAuthorityCommand(options), newCreateNodeCertCommand(options), newCreateClientCertCommand(options),
 		options.addClientFlags(newRevokeCommand(options)), options.addClientFlags(newListRevokedCommand(options)))
+	command.Example = "  sidelog cert create-ca\n" +
+		"  sidelog cert create-node localhost 127.0.0.1\n" +
+		"  sidelog cert create-client admin --role admin\n" +
+		"  sidelog cert create-client importer --role write:metrics."
 	return command
 }
 

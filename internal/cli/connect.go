@@ -17,6 +17,7 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/dial"
 	"github.com/milvale/sidelog/internal/security"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -86,6 +87,13 @@ func (o *globalOptions) runClient(command *cobra.Command, body func(context.Cont
 		return fmt.Errorf("%w: %w", cause, err)
 	}
 	return err
+}
+
+// withClient returns the RunE of a command that checks nothing before runClient.
+func (o *globalOptions) withClient(body func(ctx context.Context, s *session, args []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, args []string) error {
+		return o.runClient(command, func(ctx context.Context, s *session) error { return body(ctx, s, args) })
+	}
 }
 
 // runOnClusterStatus is runClient for a command that reports on the cluster's status.
@@ -213,10 +221,8 @@ func pollUntil(ctx context.Context, check func() (bool, error)) error {
 		if done, err := check(); done || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !wakeup.Sleep(ctx, interval) {
 			return ctx.Err()
-		case <-time.After(interval):
 		}
 	}
 }

@@ -29,11 +29,9 @@ func newCursorListCommand(options *globalOptions) *cobra.Command {
 		Use:   "list GROUP",
 		Short: "List a group's cursors",
 		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			return options.runGroupCall(command, args[0], buildCursorRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
-				return group.GetStatus(ctx, client.ReadOptions{})
-			})
-		},
+		RunE: options.withGroupCall(buildCursorRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
+			return group.GetStatus(ctx, client.ReadOptions{})
+		}),
 	}
 }
 
@@ -86,10 +84,8 @@ func newCursorDeleteCommand(options *globalOptions) *cobra.Command {
 		Use:   "delete GROUP NAME",
 		Short: "Delete a cursor",
 		Args:  requireArgs(2, 2),
-		RunE: func(command *cobra.Command, args []string) error {
-			return options.runGroupCall(command, args[0], buildCursorRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
-				return group.DeleteCursor(ctx, args[1])
-			})
-		},
+		RunE: options.withGroupCall(buildCursorRows, func(ctx context.Context, group *client.Group, args []string) (*api.GroupStatus, error) {
+			return group.DeleteCursor(ctx, args[1])
+		}),
 	}
 }

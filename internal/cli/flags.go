@@ -182,29 +182,14 @@ func (v *rateValue) String() string { return strconv.FormatFloat(float64(*v), 'f
 
 func (*rateValue) Type() string { return "rate" }
 
-// consistencyValue is a flag that is true for follower reads.
-type consistencyValue bool
-
-func addConsistencyFlag(flags *pflag.FlagSet, follower *bool) {
-	flags.Var((*consistencyValue)(follower), "consistency", "leader (linearizable) or follower (any replica; may lag)")
+func addConsistencyFlag(flags *pflag.FlagSet, isFollower *bool) {
+	flags.Func("consistency", "`level` of a read: leader (linearizable; the default) or follower (any replica; may lag)", func(text string) error {
+		if *isFollower = text == "follower"; !*isFollower && text != "leader" {
+			return errors.New("expected leader or follower")
+		}
+		return nil
+	})
 }
-
-func (v *consistencyValue) Set(text string) error {
-	if text != "leader" && text != "follower" {
-		return errors.New("expected leader or follower")
-	}
-	*v = text == "follower"
-	return nil
-}
-
-func (v *consistencyValue) String() string {
-	if *v {
-		return "follower"
-	}
-	return "leader"
-}
-
-func (*consistencyValue) Type() string { return "level" }
 
 // offsetValue is a flag that holds a decimal offset. pflag's own integers read a
 // leading zero as octal, and the file names of --output-dir have leading zeros.

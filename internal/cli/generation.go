@@ -12,41 +12,25 @@ import (
 	"github.com/milvale/sidelog/internal/backup"
 )
 
-const generationFlagName = "generation"
-
 func newGenerationCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("generation", "List, verify and prune the generations of a backup directory, without a cluster",
 		newGenerationListCommand(options), newGenerationVerifyCommand(options), newGenerationPruneCommand(options))
 }
 
-// generationValue is a flag that holds a decimal generation number. Manifest names have leading zeros.
-type generationValue uint64
-
-func (v *generationValue) Set(text string) error {
-	if (*offsetValue)(v).Set(text) != nil {
-		return errors.New("expected a generation number")
-	}
-	return nil
-}
-
-func (v *generationValue) String() string { return strconv.FormatUint(uint64(*v), 10) }
-
-func (*generationValue) Type() string { return "number" }
-
-func addGenerationFlag(command *cobra.Command, usage string) {
-	command.Flags().Var(new(generationValue), generationFlagName, usage)
-}
-
-// getGenerationFlag returns nil if the flag is not set.
-func getGenerationFlag(command *cobra.Command) *uint64 {
-	if flag := command.Flags().Lookup(generationFlagName); flag.Changed {
-		return (*uint64)(flag.Value.(*generationValue))
-	}
-	return nil
+// addGenerationFlag defines --generation, which is decimal because manifest names have leading zeros. Without it, number stays nil.
+func addGenerationFlag(command *cobra.Command, number **uint64, usage string) {
+	command.Flags().Func("generation", usage, func(text string) error {
+		value, err := strconv.ParseUint(text, 10, 64)
+		if *number = &value; err != nil {
+			return errors.New("expected a generation number")
+		}
+		return nil
+	})
 }
 
 // newDirectoryCommand returns a command whose only argument is a backup directory.
-func newDirectoryCommand(name, short, generationUsage string, run func(*cobra.Command, *backup.Directory) error) *cobra.Command {
+func newDirectoryCommand(name, short, generationUsage string, run func(command *cobra.Command, directory *backup.Directory, number *uint64) error) *cobra.Command {
+	var number *uint64
 	command := &cobra.Command{
 		Use:   name + " DIR",
 		Short: short,
@@ -56,17 +40,17 @@ func newDirectoryCommand(name, short, generationUsage string, run func(*cobra.Co
 			if err != nil {
 				return err
 			}
-			return run(command, directory)
+			return run(command, directory, number)
 		},
 	}
-	addGenerationFlag(command, generationUsage)
+	addGenerationFlag(command, &number, generationUsage)
 	return command
 }
 
 func newGenerationListCommand(options *globalOptions) *cobra.Command {
-	return newDirectoryCommand("list", "List the generations", "list this generation's groups instead",
-		func(command *cobra.Command, directory *backup.Directory) error {
-			if number := getGenerationFlag(command); number != nil {
+	return newDirectoryCommand("list", "List the generations", "list the groups of the generation with this `number` instead",
+		func(command *cobra.Command, directory *backup.Directory, number *uint64) error {
+			if number != nil {
 				return listGenerationGroups(options, command, directory, *number)
 			}
 			generations, err := directory.ListGenerations()
@@ -94,9 +78,9 @@ func listGenerationGroups(options *globalOptions, command *cobra.Command, direct
 }
 
 func newGenerationVerifyCommand(options *globalOptions) *cobra.Command {
-	return newDirectoryCommand("verify", "Check the checksum of every file that a generation (default: each) needs", "check only this generation",
-		func(command *cobra.Command, directory *backup.Directory) error {
-			intact, err := directory.Verify(command.Context(), getGenerationFlag(command))
+	return newDirectoryCommand("verify", "Check the checksum of every file that a generation (default: each) needs", "check only the generation with this `number`",
+		func(command *cobra.Command, directory *backup.Directory, number *uint64) error {
+			intact, err := directory.Verify(command.Context(), number)
 			if len(intact) == 0 {
 				return err
 			}
@@ -106,9 +90,9 @@ func newGenerationVerifyCommand(options *globalOptions) *cobra.Command {
 
 func newGenerationPruneCommand(options *globalOptions) *cobra.Command {
 	var policy backup.PrunePolicy
-	command := newDirectoryCommand("prune", "Remove generations, and the files that only they need; one that can be restored always stays", "remove this generation",
-		func(command *cobra.Command, directory *backup.Directory) error {
-			policy.Generation = getGenerationFlag(command)
+	command := newDirectoryCommand("prune", "Remove generations, and the files that only they need; one that can be restored always stays", "remove the generation with this `number`",
+		func(command *cobra.Command, directory *backup.Directory, number *uint64) error {
+			policy.Generation = number
 			result, err := directory.Prune(command.Context(), policy)
 			if err != nil {
 				return err

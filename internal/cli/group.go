@@ -88,21 +88,19 @@ func newGroupListCommand(options *globalOptions) *cobra.Command {
 		Use:   "list",
 		Short: "List groups by name",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				routes, err := s.client.ListGroups(ctx, prefix)
-				if err != nil {
-					return err
-				}
-				objects := make([]any, 0, len(routes))
-				rows := [][]any{{"GROUP", "ID", "LEADER", "REPLICAS"}}
-				for _, route := range routes {
-					objects = append(objects, convertRoute(route))
-					rows = append(rows, []any{route.GetGroup(), route.GetGroupId(), cmp.Or(route.GetLeader(), "-"), strings.Join(route.GetReplicas(), ",")})
-				}
-				return s.printTable(map[string]any{"groups": objects}, rows)
-			})
-		},
+		RunE: options.withClient(func(ctx context.Context, s *session, _ []string) error {
+			routes, err := s.client.ListGroups(ctx, prefix)
+			if err != nil {
+				return err
+			}
+			objects := make([]any, 0, len(routes))
+			rows := [][]any{{"GROUP", "ID", "LEADER", "REPLICAS"}}
+			for _, route := range routes {
+				objects = append(objects, convertRoute(route))
+				rows = append(rows, []any{route.GetGroup(), route.GetGroupId(), cmp.Or(route.GetLeader(), "-"), strings.Join(route.GetReplicas(), ",")})
+			}
+			return s.printTable(map[string]any{"groups": objects}, rows)
+		}),
 	}
 	command.Flags().StringVar(&prefix, "prefix", "", "list only the groups whose name starts with this")
 	return command
@@ -121,6 +119,15 @@ func (o *globalOptions) runGroupCall(command *cobra.Command, name string, buildR
 		}
 		return s.printTable(status, buildRows(status))
 	})
+}
+
+// withGroupCall returns the RunE of a command that is one runGroupCall on the group of its first argument.
+func (o *globalOptions) withGroupCall(buildRows func(*api.GroupStatus) [][]any, call func(context.Context, *client.Group, []string) (*api.GroupStatus, error)) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, args []string) error {
+		return o.runGroupCall(command, args[0], buildRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
+			return call(ctx, group, args)
+		})
+	}
 }
 
 func formatLogSize(inlineBytes, sideBytes, sideFileCount uint64) string {
@@ -158,11 +165,9 @@ func newGroupStatusCommand(options *globalOptions) *cobra.Command {
 		Use:   "status NAME",
 		Short: "Show a group's offsets, size, replicas and settings",
 		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			return options.runGroupCall(command, args[0], buildGroupRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
-				return group.GetStatus(ctx, readOptions)
-			})
-		},
+		RunE: options.withGroupCall(buildGroupRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
+			return group.GetStatus(ctx, readOptions)
+		}),
 	}
 	addConsistencyFlag(command.Flags(), &readOptions.Follower)
 	return command
@@ -174,11 +179,9 @@ func newGroupFenceCommand(options *globalOptions) *cobra.Command {
 		Use:   "fence NAME",
 		Short: "Raise the writer epoch, so that appends with an older epoch are refused",
 		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			return options.runGroupCall(command, args[0], buildGroupRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
-				return group.Fence(ctx, epoch)
-			})
-		},
+		RunE: options.withGroupCall(buildGroupRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
+			return group.Fence(ctx, epoch)
+		}),
 	}
 	command.Flags().Uint64Var(&epoch, "epoch", 0, "the new epoch (default: the current one plus 1)")
 	return command
@@ -190,11 +193,9 @@ func newGroupSealCommand(options *globalOptions) *cobra.Command {
 		Use:   "seal NAME",
 		Short: "End a group's log permanently; it stays readable",
 		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			return options.runGroupCall(command, args[0], buildGroupRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
-				return group.Seal(ctx, epoch)
-			})
-		},
+		RunE: options.withGroupCall(buildGroupRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
+			return group.Seal(ctx, epoch)
+		}),
 	}
 	addEpochFlag(command.Flags(), &epoch)
 	return command

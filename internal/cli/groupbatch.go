@@ -157,20 +157,18 @@ func newGroupDeleteCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "delete {NAME... | --prefix P --count N}",
 		Short: "Delete groups and all their records",
-		RunE: func(command *cobra.Command, names []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				groups, err := selector.openGroups(ctx, s, names)
-				if err != nil {
-					return err
-				}
-				if (len(names) == 0 || command.Flags().Changed("count")) && len(groups) != expectedCount {
-					return previewDeletion(s, groups)
-				}
-				return changeGroups(ctx, s, groups, func(group *client.Group) (any, string, error) {
-					return buildDeletionResult(group, true), fmt.Sprintf("deleted group %s (ID %d)", group.Name(), group.ID()), group.Delete(ctx, force)
-				})
+		RunE: options.withClient(func(ctx context.Context, s *session, names []string) error {
+			groups, err := selector.openGroups(ctx, s, names)
+			if err != nil {
+				return err
+			}
+			if (len(names) == 0 || s.command.Flags().Changed("count")) && len(groups) != expectedCount {
+				return previewDeletion(s, groups)
+			}
+			return changeGroups(ctx, s, groups, func(group *client.Group) (any, string, error) {
+				return buildDeletionResult(group, true), fmt.Sprintf("deleted group %s (ID %d)", group.Name(), group.ID()), group.Delete(ctx, force)
 			})
-		},
+		}),
 	}
 	selector.addFlags(command)
 	command.Flags().IntVar(&expectedCount, "count", 0, "the expected number of groups; without it --prefix only lists them")

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -45,4 +46,34 @@ func formatVerification(verification *api.VerificationStatus) string {
 		return fmt.Sprintf("passed (%s)", lastRun)
 	}
 	return fmt.Sprintf("failed: %d errors, %d groups affected (%s)", verification.GetErrorCount(), verification.GetFailedGroupCount(), lastRun)
+}
+
+// formatClocks names the live nodes whose clocks are wrong.
+func formatClocks(nodes []*api.NodeStatus) string {
+	var wrong []string
+	for _, node := range nodes {
+		if !node.GetLive() || !node.HasWrongClock() {
+			continue
+		}
+		direction := "ahead of"
+		if node.GetClockSkewMs() < 0 {
+			direction = "behind"
+		}
+		wrong = append(wrong, fmt.Sprintf("%s is %v %s its peers", node.GetAddress(), node.GetClockSkew().Abs().Round(time.Second), direction))
+	}
+	if len(wrong) == 0 {
+		return fmt.Sprintf("no skew above %v", api.MaxClockSkew)
+	}
+	return "SKEWED: " + strings.Join(wrong, "; ")
+}
+
+// buildDamageRows returns one row for each node that has unrepaired damage.
+func buildDamageRows(nodes []*api.NodeStatus) (rows [][]any) {
+	for _, node := range nodes {
+		if node.CountDamaged() > 0 {
+			rows = append(rows, []any{"DAMAGED", fmt.Sprintf("%s: %d entries, %d side files, %d index tables",
+				node.GetAddress(), node.GetDamagedEntryCount(), node.GetDamagedFileCount(), node.GetDamagedTableCount())})
+		}
+	}
+	return rows
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/localfile"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // remainingInterval bounds the work that a resume after a crash repeats.
@@ -63,19 +65,14 @@ func (m *remainingManifest) recordResult(fileIndex int, result client.ImportResu
 // startUpdates writes the manifest after each interval, and a last time in stop.
 func (m *remainingManifest) startUpdates(interval time.Duration) (stop func() error) {
 	var updates sync.WaitGroup
-	isStopped := make(chan struct{})
+	ctx, cancel := context.WithCancel(context.Background())
 	updates.Go(func() {
-		for {
-			select {
-			case <-isStopped:
-				return
-			case <-time.After(interval):
-				_ = m.write() // The previous version stays valid, and stop reports an error that lasts.
-			}
+		for wakeup.Sleep(ctx, interval) {
+			_ = m.write() // The previous version stays valid, and stop reports an error that lasts.
 		}
 	})
 	return func() error {
-		close(isStopped)
+		cancel()
 		updates.Wait()
 		return m.write()
 	}

@@ -19,9 +19,10 @@ func newNodeCommand(options *globalOptions) *cobra.Command {
 		newNodeListCommand(options),
 		newNodeStatusCommand(options),
 		newNodeDrainCommand(options),
-		newNodeUndrainCommand(options),
+		newNodeStateCommand(options, "undrain", api.NodeState_NODE_STATE_ACTIVE, "Let a drained node lead groups again"),
 		newNodeDecommissionCommand(options),
-		newNodeMarkLostCommand(options),
+		newNodeStateCommand(options, "mark-lost", api.NodeState_NODE_STATE_LOST,
+			"Declare that a dead node will not return, so that its replicas are replaced at once and its groups can be recovered"),
 		newSafeToStopCommand(options),
 	)
 }
@@ -106,37 +107,34 @@ func newNodeDrainCommand(options *globalOptions) *cobra.Command {
 		Use:   "drain ADDRESS",
 		Short: "Move every leadership off a node, which keeps its replicas",
 		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_DRAINING)
-				if err == nil && !isDown(status) {
-					status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetLeaderCount, func(node *api.NodeStatus) bool {
-						return (node.GetLive() && !node.GetDrainPending() && node.GetLeaderCount() == 0) || isDown(node)
-					})
-				}
-				if err != nil {
-					return fmt.Errorf("drain %s: %w", args[0], err)
-				}
-				return s.printTable(status, buildNodeRows(status))
-			})
-		},
+		RunE: options.withClient(func(ctx context.Context, s *session, args []string) error {
+			status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_DRAINING)
+			if err == nil && !isDown(status) {
+				status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetLeaderCount, func(node *api.NodeStatus) bool {
+					return (node.GetLive() && !node.GetDrainPending() && node.GetLeaderCount() == 0) || isDown(node)
+				})
+			}
+			if err != nil {
+				return fmt.Errorf("drain %s: %w", args[0], err)
+			}
+			return s.printTable(status, buildNodeRows(status))
+		}),
 	}
 }
 
-func newNodeUndrainCommand(options *globalOptions) *cobra.Command {
+// newNodeStateCommand returns a command that sets a node's state, and waits for nothing.
+func newNodeStateCommand(options *globalOptions, name string, state api.NodeState, short string) *cobra.Command {
 	return &cobra.Command{
-		Use:   "undrain ADDRESS",
-		Short: "Let a drained node lead groups again",
+		Use:   name + " ADDRESS",
+		Short: short,
 		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_ACTIVE)
-				if err != nil {
-					return err
-				}
-				return s.printTable(status, buildNodeRows(status))
-			})
-		},
+		RunE: options.withClient(func(ctx context.Context, s *session, args []string) error {
+			status, err := s.client.SetNodeState(ctx, args[0], state)
+			if err != nil {
+				return err
+			}
+			return s.printTable(status, buildNodeRows(status))
+		}),
 	}
 }
 
@@ -146,21 +144,19 @@ func newNodeDecommissionCommand(options *globalOptions) *cobra.Command {
 		Use:   "decommission ADDRESS",
 		Short: "Move every replica off a node, live or dead, and retire it",
 		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				status, err := s.client.DecommissionNode(ctx, args[0], removeZone)
-				if err == nil && wait {
-					s.disableDefaultTimeout()
-					status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetReplicaCount, func(node *api.NodeStatus) bool {
-						return node.GetState() == api.NodeState_NODE_STATE_DECOMMISSIONED
-					})
-				}
-				if err != nil {
-					return fmt.Errorf("decommission %s: %w", args[0], err)
-				}
-				return s.printTable(status, buildNodeRows(status))
-			})
-		},
+		RunE: options.withClient(func(ctx context.Context, s *session, args []string) error {
+			status, err := s.client.DecommissionNode(ctx, args[0], removeZone)
+			if err == nil && wait {
+				s.disableDefaultTimeout()
+				status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetReplicaCount, func(node *api.NodeStatus) bool {
+					return node.GetState() == api.NodeState_NODE_STATE_DECOMMISSIONED
+				})
+			}
+			if err != nil {
+				return fmt.Errorf("decommission %s: %w", args[0], err)
+			}
+			return s.printTable(status, buildNodeRows(status))
+		}),
 	}
 	command.Flags().BoolVar(&wait, "wait", false, "wait until the node is decommissioned")
 	command.Flags().BoolVar(&removeZone, "remove-zone", false, "confirm that it is the last node of its zone")
@@ -212,26 +208,24 @@ func newSafeToStopCommand(options *globalOptions) *cobra.Command {
 		Use:   "safe-to-stop ADDRESS",
 		Short: "Exit with 0 if every group keeps a healthy majority without the node",
 		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				var response *api.CheckSafeToStopResponse
-				err := pollUntil(ctx, func() (bool, error) {
-					latest, err := s.client.CheckSafeToStop(ctx, args[0])
-					response = cmp.Or(latest, response)
-					return response.GetSafe() || !wait, err
-				})
-				if response == nil {
-					return err
-				}
-				if response.GetSafe() {
-					return s.print(response, "%s is safe to stop", args[0])
-				}
-				if s.json {
-					_ = printJSON(command.OutOrStdout(), response) // The command fails in any case.
-				}
-				return fmt.Errorf("%s is not safe to stop: %s", args[0], response.GetReason())
+		RunE: options.withClient(func(ctx context.Context, s *session, args []string) error {
+			var response *api.CheckSafeToStopResponse
+			err := pollUntil(ctx, func() (bool, error) {
+				latest, err := s.client.CheckSafeToStop(ctx, args[0])
+				response = cmp.Or(latest, response)
+				return response.GetSafe() || !wait, err
 			})
-		},
+			if response == nil {
+				return err
+			}
+			if response.GetSafe() {
+				return s.print(response, "%s is safe to stop", args[0])
+			}
+			if s.json {
+				_ = printJSON(s.command.OutOrStdout(), response) // The command fails in any case.
+			}
+			return fmt.Errorf("%s is not safe to stop: %s", args[0], response.GetReason())
+		}),
 	}
 	command.Flags().BoolVar(&wait, "wait", false, "wait up to --timeout for it to become safe")
 	return command

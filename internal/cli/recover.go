@@ -242,43 +242,24 @@ func newRecoverMetaCommand(options *globalOptions) *cobra.Command {
 		Use:   "meta",
 		Short: "Rebuild the meta group from the replicas on the reachable nodes",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				// The preview times out if no node answers. Reading the lost stores reports no progress.
-				response, err := s.client.RecoverMeta(ctx, &api.RecoverMetaRequest{})
-				if err == nil && request.AcceptDataLoss {
-					s.disableDefaultTimeout()
-					response, err = s.client.RecoverMeta(ctx, request)
-				}
-				if err != nil {
-					return err
-				}
-				action, result := "would rebuild the meta group", errMetaPreview
-				if request.AcceptDataLoss {
-					action, result = fmt.Sprintf("rebuilt the meta group as generation %d", response.Generation), nil
-				}
-				return cmp.Or(s.print(response, "%s from %s (unreachable: %s); the default retention and the nodes' drain and decommission states are reset",
-					action, strings.Join(response.Reachable, ","), cmp.Or(strings.Join(response.Unreachable, ","), "none")), result)
-			})
-		},
+		RunE: options.withClient(func(ctx context.Context, s *session, _ []string) error {
+			// The preview times out if no node answers. Reading the lost stores reports no progress.
+			response, err := s.client.RecoverMeta(ctx, &api.RecoverMetaRequest{})
+			if err == nil && request.AcceptDataLoss {
+				s.disableDefaultTimeout()
+				response, err = s.client.RecoverMeta(ctx, request)
+			}
+			if err != nil {
+				return err
+			}
+			action, result := "would rebuild the meta group", errMetaPreview
+			if request.AcceptDataLoss {
+				action, result = fmt.Sprintf("rebuilt the meta group as generation %d", response.Generation), nil
+			}
+			return cmp.Or(s.print(response, "%s from %s (unreachable: %s); the default retention and the nodes' drain and decommission states are reset",
+				action, strings.Join(response.Reachable, ","), cmp.Or(strings.Join(response.Unreachable, ","), "none")), result)
+		}),
 	}
 	command.Flags().BoolVar(&request.AcceptDataLoss, acceptDataLossFlag, false, "perform the recovery; without it the command only lists the reachable nodes")
 	return command
-}
-
-func newNodeMarkLostCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "mark-lost ADDRESS",
-		Short: "Declare that a dead node will not return, so that its replicas are replaced at once and its groups can be recovered",
-		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_LOST)
-				if err != nil {
-					return err
-				}
-				return s.printTable(status, buildNodeRows(status))
-			})
-		},
-	}
 }

@@ -63,18 +63,16 @@ func newListRevokedCommand(options *globalOptions) *cobra.Command {
 		Use:   "list-revoked",
 		Short: "List the revoked certificates",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				list, err := s.client.ListRevokedCertificates(ctx)
-				if err != nil {
-					return err
-				}
-				rows := [][]any{{"SERIAL", "NAME", "ISSUER"}}
-				for _, certificate := range list.GetCertificates() {
-					rows = append(rows, []any{certificate.GetSerial(), cmp.Or(certificate.GetName(), "-"), formatIssuer(certificate)})
-				}
-				return s.printTable(list, rows)
-			})
-		},
+		RunE: options.withClient(func(ctx context.Context, s *session, _ []string) error {
+			list, err := s.client.ListRevokedCertificates(ctx)
+			if err != nil {
+				return err
+			}
+			rows := [][]any{{"SERIAL", "NAME", "ISSUER"}}
+			for _, certificate := range list.GetCertificates() {
+				rows = append(rows, []any{certificate.GetSerial(), cmp.Or(certificate.GetName(), "-"), formatIssuer(certificate)})
+			}
+			return s.printTable(list, rows)
+		}),
 	}
 }

@@ -18,18 +18,16 @@ func newInitCommand(options *globalOptions) *cobra.Command {
 		Short: "Create the cluster, once",
 		Long:  "Create the cluster from the first --addr node and its --join nodes. Repeating it changes nothing.",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				response, err := s.client.Init(ctx)
-				if err != nil {
-					return err
-				}
-				if !response.GetCreated() {
-					return s.print(response, "cluster %s already exists", api.FormatID(response.GetClusterId()))
-				}
-				return s.print(response, "created cluster %s", api.FormatID(response.GetClusterId()))
-			})
-		},
+		RunE: options.withClient(func(ctx context.Context, s *session, _ []string) error {
+			response, err := s.client.Init(ctx)
+			if err != nil {
+				return err
+			}
+			if !response.GetCreated() {
+				return s.print(response, "cluster %s already exists", api.FormatID(response.GetClusterId()))
+			}
+			return s.print(response, "created cluster %s", api.FormatID(response.GetClusterId()))
+		}),
 	}
 }
 
@@ -39,21 +37,19 @@ func newStatusCommand(options *globalOptions) *cobra.Command {
 		Short: "Show the cluster's health, load and nodes, or one group's; needs no quorum",
 		Long:  "Show the cluster's health, load and nodes, or one group's. Without a meta leader, it shows what the reachable nodes know and then fails.",
 		Args:  requireArgs(0, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				if len(args) == 1 {
-					return printGroupOverview(ctx, s, args[0])
-				}
-				status, err := fetchOverview(ctx, s)
-				if err != nil {
-					return err
-				}
-				if err := s.printTable(status, buildStatusRows(status)); err != nil || status.MetaLeader != "" {
-					return err
-				}
-				return newMetaOutageError(status)
-			})
-		},
+		RunE: options.withClient(func(ctx context.Context, s *session, args []string) error {
+			if len(args) == 1 {
+				return printGroupOverview(ctx, s, args[0])
+			}
+			status, err := fetchOverview(ctx, s)
+			if err != nil {
+				return err
+			}
+			if err := s.printTable(status, buildStatusRows(status)); err != nil || status.MetaLeader != "" {
+				return err
+			}
+			return newMetaOutageError(status)
+		}),
 	}
 }
 

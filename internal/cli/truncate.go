@@ -18,11 +18,9 @@ func newTruncateCommand(options *globalOptions) *cobra.Command {
 		Use:   "truncate GROUP --before N",
 		Short: "Drop the records below an offset",
 		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			return options.runGroupCall(command, args[0], buildGroupRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
-				return group.Truncate(ctx, beforeOffset, force)
-			})
-		},
+		RunE: options.withGroupCall(buildGroupRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
+			return group.Truncate(ctx, beforeOffset, force)
+		}),
 	}
 	addOffsetFlag(command.Flags(), &beforeOffset, "before", "the first offset to keep (required)")
 	command.Flags().BoolVar(&force, "force", false, "also drop records that a cursor or the latest snapshot needs")
