@@ -185,7 +185,9 @@ type ImportConflict struct {
 	AcceptsAssumeNew bool
 	// AcceptsCorrection is set if IsCorrection would save the file.
 	AcceptsCorrection bool
-	// CorrectsOffset, if set, is the ImportFile.CorrectsOffset with which the file would be saved as a correction.
+	// IsByName is set if the file is ambiguous by its name or path, and not by its bytes. It may be a new version of a saved file.
+	IsByName bool
+	// CorrectsOffset is that file's offset for ImportFile.CorrectsOffset, or nil unless exactly one file fits.
 	CorrectsOffset *uint64
 }
 

@@ -92,8 +92,14 @@ func (c *groupCheck) decideFiles(ctx context.Context, hasGroup bool) error {
 			return nil
 		}
 		undecided := selectFiles(c.files, func(f *checkedFile) bool { return f.verdict.State != importer.StateDuplicate || f.verdict.IsAssumed })
-		if hasNewRecords, err := c.fetchCandidates(ctx, undecided); err != nil || !hasNewRecords {
+		switch hasNewRecords, err := c.fetchCandidates(ctx, undecided); {
+		case err != nil:
 			return err
+		case hasNewRecords:
+		case !c.plan.hashesAll && slices.ContainsFunc(undecided, func(f *checkedFile) bool { return f.verdict.State == importer.StateAmbiguous }):
+			c.plan.hashesAll = true
+		default:
+			return nil
 		}
 	}
 }
@@ -225,8 +231,8 @@ func (f *checkedFile) convertStatusError() error {
 func (c *groupCheck) setResult(file *checkedFile) {
 	verdict, result := &file.verdict, &file.result
 	*result, file.lacksID = ImportResult{SizeBytes: result.SizeBytes, Digest: result.Digest}, false
-	file.checkedState = checkedState{c.otherRunsEndOffset, file.isDigestQueried && c.sentLookups[lookupKey{digest: string(result.Digest)}]}
-	file.checkedOffset = c.checkedOffset
+	// decideFiles has looked up the digest of each missing file that has one.
+	file.checkedOffset, file.checkedState = c.checkedOffset, checkedState{c.otherRunsEndOffset, result.Digest != nil}
 	if verdict.State == importer.StateDuplicate && slices.ContainsFunc(file.matches, func(match *api.ImportRecord) bool {
 		return match.HasOtherMetadata && match.Result.GetOffset() == verdict.Record.Offset
 	}) {
@@ -268,7 +274,7 @@ func (c *groupCheck) setRefusal(file *checkedFile) {
 		AcceptsAssumeSaved:   result.IsAmbiguous && verdict.Cause != importer.CauseEqualName && file.Assumption != AssumeSaved,
 		AcceptsSkipAmbiguous: verdict.HasSameName, AcceptsAssumeNew: result.IsAmbiguous, AcceptsCorrection: verdict.Cause == importer.CauseChanged,
 	}
-	if verdict.Cause == importer.CauseEqualName {
+	if result.Conflict.IsByName = verdict.Cause == importer.CauseEqualName; verdict.HasPredecessor {
 		result.Conflict.CorrectsOffset = new(record.Offset)
 	}
 }

@@ -105,14 +105,20 @@ func isInvisible(err error) bool {
 
 // prepare inspects the source, unless its SHA-256 or, in a status, its path may decide without that.
 func (f *plannedFile) prepare(ctx context.Context) error {
-	isStatus := f.plan.isStatus()
-	if f.Source == nil && f.Store == nil && f.info == nil && (isStatus || f.hasSHA256()) {
-		_, err := os.Stat(f.Path)
-		f.isAbsent = errors.Is(err, fs.ErrNotExist) || isStatus && isInvisible(err)
-		f.plan.reportCheck(f.plan.checkCount == 1)
-	}
-	if f.info != nil || f.isAbsent || f.hasSHA256() || isStatus && f.Store != nil {
+	isStatus, isLocal := f.plan.isStatus(), f.Source == nil && f.Store == nil
+	switch {
+	case f.info != nil, isStatus && f.Store != nil, f.hasSHA256() && !isLocal:
 		return nil
+	case !isLocal || !isStatus && !f.hasSHA256():
+		return f.inspect(ctx)
+	}
+	info, err := os.Stat(f.Path)
+	f.isAbsent = errors.Is(err, fs.ErrNotExist) || isStatus && isInvisible(err)
+	switch f.plan.reportCheck(f.plan.checkCount == 1); {
+	case f.isAbsent || f.hasSHA256():
+		return nil
+	case err == nil && info.Mode().IsRegular():
+		return f.setInfo(describeFile(info)) // The status opens the file next, to hash it.
 	}
 	return f.inspect(ctx)
 }
@@ -128,16 +134,19 @@ func (f *plannedFile) inspect(ctx context.Context) error {
 		return newOpenError(err)
 	}
 	f.plan.reportCheck(true)
+	return f.setInfo(info)
+}
+
+func (f *plannedFile) setInfo(info ObjectInfo) error {
 	if f.info, f.isAbsent, f.identity.SizeBytes = &info, false, new(uint64(info.SizeBytes)); f.Source == nil && f.Store != nil {
 		f.identity.SourceVersion = hashETag(info.Version)
 	}
 	return f.setSize(info.SizeBytes)
 }
 
-// isHashedEarly reports whether a missing file is hashed in the check instead of its turn. After a
-// refused append all are, so that one further check finds every ambiguous file of the group.
+// isHashedEarly reports whether a missing file is hashed in the check instead of its turn.
 func (f *plannedFile) isHashedEarly() bool {
-	return f.plan.options.HashAll || f.plan.hasRefusedAppend || f.plan.isStatus() || f.isInline() && f.Store == nil
+	return f.plan.options.HashAll || f.plan.hashesAll || f.plan.isStatus() || f.isInline() && f.Store == nil
 }
 
 func (f *plannedFile) buildRow() importer.Row {

@@ -36,6 +36,8 @@ func TestImportIdentity(t *testing.T) {
 	f.run("UnreadableFile", testUnreadableFileKeepsItsRecord)
 	f.run("OutdatedSHA256", testCorrectionWithOutdatedSHA256IsRead)
 	f.run("LateAmbiguity", testLargeFileIsAmbiguousInItsTurn)
+	f.run("AmbiguousFileHashesOthers", testAmbiguousFileRevealsLargeOnes)
+	f.run("DigestFromSHA256", testDigestFromSHA256IsLookedUp)
 	f.run("EqualLargeFiles", testResumeOfEqualLargeFiles)
 	f.run("StalePlan", testStalePlanIsCheckedAgain)
 	f.run("ETag", testObjectWithSavedETagIsNotRead)
@@ -310,6 +312,26 @@ func testLargeFileIsAmbiguousInItsTurn(t *testing.T, f *fixture) {
 	files[1].Assumption, files[3].Assumption = client.AssumeSaved, client.AssumeNew
 	d.requireImport(files, "duplicate 2", "assumed 0", "saved 3", "saved 4")
 	require.EqualValues(t, 5, f.getStatus(d.group).NextOffset)
+}
+
+func testAmbiguousFileRevealsLargeOnes(_ *testing.T, f *fixture) {
+	d := f.newImportTree("job")
+	d.writeFiles("small", "old/small", "new/small")
+	d.writeFiles(generateLargeText(1), "old/large", "new/renamed")
+	d.requireImport(d.listFiles("old/small", "old/large"), "saved 0", "saved 1")
+	d.requireImport(d.listFiles("new/small", "new/renamed"), "ambiguous 0", "ambiguous 1")
+}
+
+// The record of "x" supplies the digest of both files, and only that digest finds the record of "y".
+func testDigestFromSHA256IsLookedUp(_ *testing.T, f *fixture) {
+	d := f.newImportTree("job")
+	d.writeFiles("equal", "a/x", "a/y", "b/x", "b/z")
+	files := d.listFiles("a/x", "a/y", "b/x", "b/z")
+	for index := range files {
+		files[index].SHA256, files[index].Assumption = computeSHA256("equal"), client.AssumeSaved
+	}
+	d.requireImport(files[:2], "saved 0", "saved 1")
+	d.requireImport(files[2:], "assumed 0", "assumed 1")
 }
 
 // The leader refuses the first missing file for its bytes. One further check clears all of them.

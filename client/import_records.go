@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -32,8 +33,17 @@ type checkedFile struct {
 	verdict importer.Verdict
 	// matches is the response to the file's latest query.
 	matches []*api.ImportRecord
-	// isQueried is set by the first query, and isDigestQueried by one that had the file's digest.
-	isQueried, isDigestQueried bool
+	// queriedDigest is that of the latest query, if isQueried.
+	queriedDigest []byte
+	isQueried     bool
+}
+
+// getDigest returns the digest of a file that was hashed, or that a record with its SHA-256 or ETag has supplied, or nil.
+func (f *checkedFile) getDigest() []byte {
+	if f.result.Digest != nil {
+		return f.result.Digest
+	}
+	return f.verdict.Digest
 }
 
 // fetchMatches gets the records that steps 1 to 3 of the rule need. While the import
@@ -66,9 +76,10 @@ func (s *recordSet) fetchChunk(ctx context.Context, files []*checkedFile, sendsL
 	var queried []*checkedFile
 	for _, file := range files {
 		// Only the digest finds a record of cluster version 1.
-		if hasDigest := file.result.Digest != nil; !file.isQueried || hasDigest && !file.isDigestQueried {
-			queried, request.Files = append(queried, file), append(request.Files, file.buildQuery())
-			file.isQueried, file.isDigestQueried = true, hasDigest
+		if digest := file.getDigest(); !file.isQueried || !bytes.Equal(digest, file.queriedDigest) {
+			query := file.buildQuery()
+			query.Digest, file.isQueried, file.queriedDigest = digest, true, digest
+			queried, request.Files = append(queried, file), append(request.Files, query)
 		}
 		if sendsLookups {
 			s.addLookups(request, file)
@@ -85,7 +96,7 @@ func (s *recordSet) addLookups(request *api.CheckImportRequest, file *checkedFil
 			request.Lookups = append(request.Lookups, &api.ImportLookup{Name: []byte(key.name), Source: []byte(key.source), Digest: []byte(key.digest)})
 		}
 	}
-	add(lookupKey{digest: string(file.result.Digest)})
+	add(lookupKey{digest: string(file.getDigest())})
 	// Without a job ID, a name raises doubt only in the status of an absent file.
 	if s.plan.options.JobID == "" && !s.plan.isStatus() {
 		return

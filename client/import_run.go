@@ -137,7 +137,7 @@ func (g *groupRun) prepareRecheck(failure error) bool {
 		return false
 	}
 	file.refusedState = new(file.checkedState)
-	g.pending, g.isChecked, g.hasRefusedAppend, g.hasFailed = nil, false, true, false
+	g.pending, g.isChecked, g.hashesAll, g.hasFailed = nil, false, true, false
 	return true
 }
 

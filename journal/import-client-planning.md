@@ -37,6 +37,15 @@ The former check had to query the files in reverse order for that.
 
 A restore installs keys after their data, so the next offset of an unfinished restore does not bound the records. The checked offset is 0 then.
 
+Wrong guesses, which the independent check on real processes found:
+
+- I looked up only the digests that the client had computed. The rule also takes a digest from a record with the same SHA-256, so the candidates of
+  such a row were incomplete, and the advice led to a second save. The verdict now returns its digest.
+- I hashed a group's large files only after the *leader* had refused one. After a refusal by the *check* they stayed unread and unreported, and the advised
+  `--assume-new=DIRECTORY` covered them. Any ambiguity now hashes its group. Other groups are not hashed, because one ambiguous file would delay the error by
+  the time to read 4 TB; the advice names no directory above an unread file instead.
+- The advised `@OFFSET` was that of the latest file of the name, which for `mapperN/part-0` is another mapper's. It is now offered only if one file fits.
+
 A listed file that cannot be read explains no record. With `--skip-ambiguous`, an equal new file would take that record and be reported as
 saved, so a verdict that rests on a failed file's match is blocked.
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -17,8 +18,12 @@ import (
 	"github.com/milvale/sidelog/internal/s3source"
 )
 
-// maxAdvisedPaths is how many files a printed command names singly with one flag. For more it names their directory.
-const maxAdvisedPaths = 50
+const (
+	// maxAdvisedPaths is how many files a printed command names singly with one flag. For more it names their directory.
+	maxAdvisedPaths = 50
+	// maxCommandBytes is below Linux's limit on one argument, such as that of `sh -c`.
+	maxCommandBytes = 100_000
+)
 
 var plainWordPattern = regexp.MustCompile(`^[\w@%+:,./-][\w@%+=:,./-]*$`)
 
@@ -54,28 +59,44 @@ type commandLine struct {
 	flags *pflag.FlagSet
 	// hasOverrides is set if any file has an override, which a flag for its whole directory would replace.
 	hasOverrides bool
+	// uncheckedFiles holds the unsaved files that were not read. Each may be ambiguous too, so no advice may name a directory above it.
+	uncheckedFiles *pathIndex
 }
 
 func newCommandLine(args []string, flags *pflag.FlagSet, list *importListFlags, files []importFile) commandLine {
-	return commandLine{args, flags, list.skipsAmbiguous || slices.ContainsFunc(files, func(file importFile) bool { return file.override != override{} })}
+	return commandLine{args: args, flags: flags, hasOverrides: list.skipsAmbiguous || slices.ContainsFunc(files, func(file importFile) bool { return file.override != override{} })}
 }
 
 // formatAdvice returns the commands that resolve all refusals among results at once, or "".
 func (c commandLine) formatAdvice(files []importFile, results []client.ImportResult) string {
-	var sameFiles, otherFiles []importFile
-	isMoved := map[string]bool{}
+	var sameFiles, otherFiles, uncheckedFiles []importFile
+	isMoved, offsetAdvice := map[string]bool{}, ""
 	for index, result := range results {
-		if resolutions := listResolutions(result.Conflict); len(resolutions) > 0 {
-			entry := importEntry{path: files[index].path, override: resolutions[0]}
-			sameFiles = append(sameFiles, importFile{importEntry: entry})
-			entry.override = resolutions[len(resolutions)-1]
-			otherFiles = append(otherFiles, importFile{importEntry: entry})
-			isMoved[files[index].directory] = isMoved[files[index].directory] || result.Conflict.AcceptsAssumeSaved
+		resolutions := listResolutions(result.Conflict)
+		if len(resolutions) == 0 {
+			if result.Digest == nil && !result.Duplicate {
+				uncheckedFiles = append(uncheckedFiles, files[index])
+			}
+			continue
 		}
+		entry := importEntry{group: files[index].group, path: files[index].path, override: resolutions[0]}
+		if result.Conflict.IsByName && result.Conflict.CorrectsOffset == nil {
+			offsetAdvice = "\nIf an ambiguous file is a new version of a saved one, --correct=PATH@OFFSET says of which; 'sidelog import-status --job-id=ID --list' shows the offsets."
+		} else {
+			sameFiles = append(sameFiles, importFile{importEntry: entry})
+		}
+		entry.override = resolutions[len(resolutions)-1]
+		otherFiles = append(otherFiles, importFile{importEntry: entry})
+		isMoved[files[index].directory] = isMoved[files[index].directory] || result.Conflict.AcceptsAssumeSaved
 	}
-	if len(sameFiles) == 0 {
+	if len(otherFiles) == 0 {
 		return ""
 	}
+	const columnAdvice = "Resolve the refusals in a manifest, with the column that --json prints as the overrides of each file."
+	if !canUseFlags(files, sameFiles) || !canUseFlags(files, otherFiles) {
+		return "A refused path is listed for several groups, which a flag cannot tell apart. " + columnAdvice + offsetAdvice
+	}
+	c.uncheckedFiles = newPathIndex(uncheckedFiles)
 	// An empty file is never ambiguous by its bytes, and would be saved again beside the rest of its moved directory.
 	for index, file := range files {
 		if isMoved[file.directory] && file.directory != "" && file.listedBytes == 0 && results[index].IsBlocked {
@@ -87,13 +108,38 @@ func (c commandLine) formatAdvice(files []importFile, results []client.ImportRes
 		otherAdvice = "If the ambiguous files are other files than the saved ones, this command saves them, and any changed file as a new version:\n  "
 	)
 	sameCommand, otherCommand := c.formatCommand(sameFiles), c.formatCommand(otherFiles)
-	switch {
-	case sameCommand != otherCommand:
-		return sameAdvice + sameCommand + "\n" + otherAdvice + otherCommand
-	case slices.ContainsFunc(sameFiles, func(file importFile) bool { return file.assumption == client.AssumeNew }):
-		return otherAdvice + otherCommand
+	var advice []string
+	isOther := func(file importFile) bool { return file.assumption == client.AssumeNew }
+	addAdvice := func(text, command string) {
+		if len(command) > maxCommandBytes {
+			text, command = strings.TrimSuffix(text, ":\n  "), ", but is too long for a shell. "+columnAdvice
+		}
+		advice = append(advice, text+command)
 	}
-	return sameAdvice + sameCommand
+	if slices.ContainsFunc(sameFiles, func(file importFile) bool { return !isOther(file) }) {
+		addAdvice(sameAdvice, sameCommand)
+	}
+	if slices.ContainsFunc(otherFiles, isOther) {
+		addAdvice(otherAdvice, otherCommand)
+	}
+	return strings.Join(advice, "\n") + offsetAdvice
+}
+
+// canUseFlags reports whether each path of refusedFiles needs the same override in all groups for which listedFiles has it.
+func canUseFlags(listedFiles, refusedFiles []importFile) bool {
+	listed, refused, isVisited := newPathIndex(listedFiles), newPathIndex(refusedFiles), map[string]bool{}
+	for _, file := range refusedFiles {
+		if isVisited[file.path] {
+			continue
+		}
+		isVisited[file.path] = true
+		hasOtherGroup := func(match pathMatch) bool { return listedFiles[match.fileIndex].group != file.group }
+		hasOtherOverride := func(match pathMatch) bool { return refusedFiles[match.fileIndex].formatColumn() != file.formatColumn() }
+		if file.correctsOffset != nil && slices.ContainsFunc(listed.findFiles(file.path), hasOtherGroup) || slices.ContainsFunc(refused.findFiles(file.path), hasOtherOverride) {
+			return false
+		}
+	}
+	return true
 }
 
 // formatCommand returns the command line with a flag for the override of each of files, and without the flags that those contradict.
@@ -149,11 +195,12 @@ func (c commandLine) listOverrideFlags(files []importFile) (flags []string, name
 	if saved, other := (override{assumption: client.AssumeSaved}), (override{assumption: client.AssumeNew}); counts[saved] > 0 {
 		delete(directories, other)
 	}
+	maps.DeleteFunc(directories, func(value override, directory string) bool {
+		return counts[value] <= maxAdvisedPaths || c.hasOverrides || len(c.uncheckedFiles.findFiles(directory)) > 0
+	})
 	isAdded := map[string]bool{}
 	for _, file := range files {
-		if counts[file.override] > maxAdvisedPaths && !c.hasOverrides {
-			file.path = cmp.Or(directories[file.override], file.path)
-		}
+		file.path = cmp.Or(directories[file.override], file.path)
 		if flag := file.formatFlag(file.path); !isAdded[flag] {
 			isAdded[flag], flags, namedFiles = true, append(flags, flag), append(namedFiles, file)
 		}

@@ -91,6 +91,8 @@ func (f *overrideFlags) applyOverrides(files []importFile) (unusedFlag string, e
 			switch isFirst := previous.flag == ""; {
 			case value.correctsOffset != nil && match.depth > 0:
 				err = cmp.Or(err, fmt.Errorf("%s names a directory, expected one file", flag))
+			case value.correctsOffset != nil && file.group != files[matches[0].fileIndex].group:
+				err = cmp.Or(err, fmt.Errorf("%s names a file of several groups, and an offset belongs to one; use the manifest column correction", flag))
 			case !isFirst && previous.depth == match.depth && previous.column != match.column:
 				err = cmp.Or(err, fmt.Errorf("%s and %s contradict each other", previous.flag, flag))
 			case !isFirst && previous.depth < match.depth:

@@ -48,6 +48,10 @@ func decideList(list List, records []Record, isStatus bool) []Verdict {
 	d.candidates = newCandidates(d.history, isStatus)
 	d.visitUndecided(func(r *decidedRow) { *r.verdict = d.checkDoubt(r) })
 	d.applyAssumptions()
+	d.findPredecessors()
+	for _, r := range d.rows {
+		r.verdict.Digest = r.Digest
+	}
 	return verdicts
 }
 

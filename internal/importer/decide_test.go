@@ -222,8 +222,32 @@ func TestVerdictTellsCallerWhatToKeep(t *testing.T) {
 		{State: StateDuplicate, CanBeOmitted: true, AddsID: true}, {State: StateDuplicate}, {State: StateDuplicate, IsAssumed: true},
 		{State: StateAmbiguous, Cause: CauseEqualBytes, HasSameName: true}, {State: StateAmbiguous, Cause: CauseEqualBytes},
 	} {
-		expected.Record, expected.OriginalOffset = &log.records[index], uint64(index)
+		expected.Record, expected.OriginalOffset, expected.Digest = &log.records[index], uint64(index), log.records[index].Digest
 		require.Equal(t, expected, verdicts[index])
+	}
+}
+
+func TestPredecessorIsOfferedOnlyIfUnique(t *testing.T) {
+	for name, test := range map[string]struct{ saved, listed, expected string }{
+		"OtherIsUnchanged": {"/a/x/p=A, /a/y/p=B", "/b/p=C, /c/p=B", "0 -"},
+		"BothAreEdited":    {"/a/x/p=A, /a/y/p=B", "/b/x/p=C, /b/y/p=D", "0 1"},
+		"EqualSavedBytes":  {"/a/x/p=A, /a/y/p=A, /a/z/p=B", "/b/p=A, /c/p=A, /d/p=C", "- - 2"},
+		"TwoFilesFit":      {"/a/p=A, /b/p=B", "/c/p=C", "-"},
+		"TwoRowsFit":       {"/a/p=A", "/b/p=B, /c/p=C", "- -"},
+		"LongerEndWins":    {"/a/x/p=A", "/b/y/p=B, /b/z/p=C, /b/x/p=D", "- - 0"},
+		"FileIsUnchanged":  {"/a/x/p=A", "/b/x/p=B, /b/y/p=A", "- -"},
+		"PathOfFileWithID": {"/a/p=A id=x, /b/p=B", "/a/p=C", "0"},
+		"RowWithAnotherID": {"/a/p=A id=x, /b/p=B", "/a/p=C id=p", "1"},
+	} {
+		log := &testLog{jobID: "job"}
+		log.importRows(parseRows(t, test.saved)...)
+		var offsets []string
+		for _, verdict := range Decide(List{JobID: "job", Rows: parseRows(t, test.listed)}, log.records) {
+			if offsets = append(offsets, "-"); verdict.HasPredecessor {
+				offsets[len(offsets)-1] = fmt.Sprint(verdict.Record.Offset)
+			}
+		}
+		require.Equal(t, test.expected, strings.Join(offsets, " "), name)
 	}
 }
 

@@ -40,7 +40,7 @@ const (
 	// CauseEqualBytes is the ambiguity of a row with the bytes of Verdict.Record. AssumeSaved or AssumeNew resolves it.
 	CauseEqualBytes
 	// CauseEqualName is the ambiguity of a row with the name or path of a file whose current version is Verdict.Record.
-	// AssumeNew resolves it, as does that record's offset as Row.CorrectsOffset.
+	// AssumeNew resolves it, as does the offset of the row's earlier version as Row.CorrectsOffset.
 	CauseEqualName
 	// CauseSwitchedLink is the ambiguity of a row that equals Verdict.Record, and whose listed path has
 	// led to another saved file since. Each Assumption resolves it.
@@ -54,6 +54,8 @@ type Verdict struct {
 	State State
 	// Cause is set for StateConflict and StateAmbiguous.
 	Cause Cause
+	// Digest is that of the row, which a record may have supplied. It is empty if the bytes are unknown.
+	Digest []byte
 	// Record is the record that State refers to. For StateSave it is the version that the row supersedes, or nil;
 	// the append must send its offset as api.ImportFile.CorrectsOffset, also without a job ID.
 	Record *Record
@@ -63,6 +65,8 @@ type Verdict struct {
 	IsAssumed bool
 	// HasSameName is set if AssumeSavedIfSameName would accept Record for an ambiguous row.
 	HasSameName bool
+	// HasPredecessor is set for CauseEqualName if Record's file is the only one that the row is likely to be a version of.
+	HasPredecessor bool
 	// CanBeOmitted is set for a duplicate that a part of the list may replace by Record.Offset in List.SavedOffsets.
 	// Any other duplicate must stay in that part, with its Assumption.
 	CanBeOmitted bool

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/clitest"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
@@ -28,6 +29,10 @@ func TestOverrides(t *testing.T) {
 		"ManifestColumns":                       testManifestColumns,
 		"AdviceCoversAllFiles":                  testAdviceCoversAllFiles,
 		"AdviceNamesTheDirectoryOfManyFiles":    testAdviceNamesTheDirectoryOfManyFiles,
+		"AdviceCorrectsEachFileOfOneName":       testAdviceCorrectsEachFileOfOneName,
+		"AdviceOmitsUncertainOffset":            testAdviceOmitsUncertainOffset,
+		"AdviceCoversNoUnreadFile":              testAdviceCoversNoUnreadFile,
+		"OffsetBelongsToOneGroup":               testOffsetBelongsToOneGroup,
 		"AdviceKeepsEarlierOverrides":           testAdviceKeepsEarlierOverrides,
 		"AdviceCoversEmptyFileOfMovedDirectory": testAdviceCoversEmptyFileOfMovedDirectory,
 	})
@@ -185,6 +190,55 @@ func testAdviceNamesTheDirectoryOfManyFiles(f fixture) {
 	f.rename("in", "out")
 	require.Regexp(f.T, ` out --assume-saved=\S*/out/$`, f.followAdvice(sameFilesAdvice, letters, f.buildArgs("out")...))
 	f.followAdvice(otherFilesAdvice, letters+letters, f.buildArgs("out")...)
+}
+
+func testAdviceCorrectsEachFileOfOneName(f fixture) {
+	f.writeFiles("a/p/part=P", "a/q/part=Q", "a/r/part=R")
+	f.requireImport("a/p/part a/q/part a/r/part --job-id=j", "PQR")
+	f.rename("a", "b")
+	f.writeFiles("b/p/part=X", "b/q/part=Y")
+	require.Contains(f.T, f.followAdvice(sameFilesAdvice, "PQRXY", f.buildArgs("b/p/part b/q/part b/r/part --job-id=j")...), "--correct=b/p/part@0 --correct=b/q/part@1")
+}
+
+func testAdviceOmitsUncertainOffset(f fixture) {
+	f.writeFiles("a/part=A", "b/part=B", "c/part=C")
+	f.requireImport("a/part b/part --job-id=j", "AB")
+	f.requireRefusal("c/part --job-id=j", `--correct=PATH@OFFSET says of which`, "AB")
+	require.Contains(f.T, f.followAdvice(0, "ABC", f.buildArgs("c/part --job-id=j")...), "--assume-new=c/part")
+}
+
+// The check does not read the large file of the other group, so --assume-new for the whole directory would save it again.
+func testAdviceCoversNoUnreadFile(f fixture) {
+	f.sizeBytes = api.SideloadThresholdBytes
+	other := f
+	other.group += ".other"
+	f.writeFiles("old/large=L")
+	other.requireImport("old/large --job-id=j --create", "L")
+	f.sizeBytes = 10
+	for index := range 60 {
+		f.writeFiles(fmt.Sprintf("old/in/%d=A", index), fmt.Sprintf("new/%d=B", index))
+	}
+	f.requireImport("old/in --job-id=j", strings.Repeat("A", 60))
+	f.rename("old/large", "new/renamed")
+	manifest := other.group + " new/renamed\n"
+	for index := range 60 {
+		manifest += fmt.Sprintf("%s new/%d\n", f.group, index)
+	}
+	_, stderr, err := f.TryRun("import", "--job-id=j", "--manifest", clitest.WriteFile(f.T, f.Directory, "list", manifest))
+	require.Error(f.T, err)
+	require.Equal(f.T, 60, strings.Count(stderr, "--assume-new="), stderr)
+}
+
+func testOffsetBelongsToOneGroup(f fixture) {
+	other := f
+	other.group += ".other"
+	f.writeFiles("old/p=A", "old/unrelated=U", "new/p=B")
+	f.requireImport("old/p --job-id=j", "A")
+	other.requireImport("old/unrelated --job-id=j --create", "U")
+	args := []string{"import", "--job-id=j", "--manifest", clitest.WriteFile(f.T, f.Directory, "list", fmt.Sprintf("%s new/p\n%s new/p\n", f.group, other.group))}
+	f.RequireFailure(`(?s)correction=@0 or assume=new in this row.*a flag cannot tell apart`, args...)
+	f.RequireFailure(`names a file of several groups`, append(args, "--correct=new/p@0")...)
+	other.requireLog("U")
 }
 
 // A flag for the directory of the many new files would save the moved one again.
