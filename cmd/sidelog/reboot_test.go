@@ -90,6 +90,27 @@ func TestRolloutThatWaitsForReadinessLeavesEveryGroupWritable(t *testing.T) {
 	}
 }
 
+// The disks are replaced as soon as /readyz allows, as in a rollout of machines with local drives.
+func TestRolloutOntoEmptyDisksLosesNoRecord(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	sh.waitForMaxClusterVersion()
+	names, record := []string{"a", "b", "c", "d"}, strings.Repeat("x", 3_000_000)
+	sh.run(append([]string{"group", "create"}, names...)...)
+	for _, name := range names {
+		sh.withInput(record).run("append", name)
+	}
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.Kill())
+		require.NoError(t, node.Wipe())
+		require.NoError(t, node.Restart(t.Context()))
+		require.NoError(t, node.WaitUntilCaughtUp(t.Context()))
+	}
+	for _, name := range names {
+		require.True(t, record == sh.run("read", name, "--raw"), "the record of group %s differs", name)
+	}
+}
+
 func TestColdStartCompletesIfEachNodeWaitsForTheReadinessOfThePreviousOne(t *testing.T) {
 	t.Parallel()
 	sh, cluster := startCluster(t, devcluster.Config{})

@@ -70,6 +70,7 @@ type Service struct {
 	connections *connectionPool
 	locator     locator
 	membership  membership
+	readiness   readiness
 	instanceID  uint64
 	// reportedOffset is the catalog offset in the response to the latest complete report, or nil.
 	reportedOffset atomic.Pointer[uint64]
@@ -116,6 +117,7 @@ func Start(config Config) (*Service, error) {
 		node:         config.Node,
 		logger:       cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		connections:  newConnectionPool(config.DialOptions),
+		readiness:    readiness{startTime: time.Now()},
 		instanceID:   rand.Uint64(),
 		namesChecked: make(chan struct{}),
 		wakeReporter: make(chan struct{}, 1),

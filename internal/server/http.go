@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,7 +104,7 @@ func (s *server) handleReadiness(w http.ResponseWriter, r *http.Request) {
 		err = api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s is stopping", s.config.Advertise)
 	}
 	if err == nil && !r.URL.Query().Has("serving") {
-		err = current.node.CheckCaughtUp()
+		err = cmp.Or(current.node.CheckCaughtUp(), current.placement.CheckReplicasComplete())
 	}
 	if err != nil {
 		writeError(w, api.AsError(err))

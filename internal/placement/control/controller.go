@@ -251,6 +251,9 @@ func (c *Controller) sweep() {
 			c.queue.enqueue(g)
 		}
 	}
+	for _, s := range c.stores {
+		s.isComplete = true
+	}
 	c.finishDecommissioning()
 	c.balance()
 }

@@ -55,6 +55,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 		c.refreshCandidates()
 	}
 	response := &metapb.ReportResponse{Health: c.health.refreshCountsIfDue(), State: s.record.State, RevokedGroupIds: revokedIDs}
+	response.MayLackReplicas = s.lacksReplicas || !s.isComplete
 	s.hasFormerStores, s.unscannedGroupIDs = len(request.FormerStoreIds) > 0, nil
 	for _, formerID := range request.FormerStoreIds {
 		response.UnreadGroupIds = append(response.UnreadGroupIds, c.listGroupsOfUnreadStore(formerID, s, request.FormerGroupPresence)...)

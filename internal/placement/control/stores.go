@@ -71,6 +71,8 @@ type tally struct {
 	assignedBytes, incomingBytes uint64
 	// plannedBytes is incomingBytes, but is complete before the sweep repairs its first group.
 	plannedBytes uint64
+	// lacksReplicas is as in metapb.ReportResponse.MayLackReplicas, and valid only with isComplete.
+	lacksReplicas, isComplete bool
 }
 
 // editStore replaces the record of s with an edited copy.
@@ -144,6 +146,9 @@ func (c *Controller) refreshCandidates() {
 }
 
 func (c *Controller) countGroup(g *group) {
+	if !g.isSettled() || slices.ContainsFunc(g.getTargetStores(), func(s *store) bool { return s.record.SuccessorId != 0 }) {
+		c.markMissingReplicas(g)
+	}
 	for _, s := range g.getTargetStores() {
 		s.replicaLoad += g.load
 		s.writeLoad += g.recordRate

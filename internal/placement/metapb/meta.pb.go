@@ -1334,8 +1334,10 @@ type ReportResponse struct {
 	NextGroupId uint64 `protobuf:"varint,30,opt,name=next_group_id,json=nextGroupId,proto3" json:"next_group_id,omitempty"`
 	// The replaced groups whose recovery has not read the request's former stores.
 	UnreadGroupIds []uint64 `protobuf:"varint,40,rep,packed,name=unread_group_ids,json=unreadGroupIds,proto3" json:"unread_group_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A group may lack a voter because the store has not got its replica yet, or has replaced a store that had one.
+	MayLackReplicas bool `protobuf:"varint,41,opt,name=may_lack_replicas,json=mayLackReplicas,proto3" json:"may_lack_replicas,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
@@ -1478,6 +1480,13 @@ func (x *ReportResponse) GetUnreadGroupIds() []uint64 {
 		return x.UnreadGroupIds
 	}
 	return nil
+}
+
+func (x *ReportResponse) GetMayLackReplicas() bool {
+	if x != nil {
+		return x.MayLackReplicas
+	}
+	return false
 }
 
 // Action is one idempotent operation on one replica.
@@ -3112,7 +3121,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
-	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xe0\x06\n" +
+	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\x8c\a\n" +
 	"\x0eReportResponse\x12'\n" +
 	"\x0fsession_expired\x18\x01 \x01(\bR\x0esessionExpired\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12+\n" +
@@ -3130,7 +3139,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x06health\x18\r \x01(\v2\x19.sidelog.v1.ClusterStatusR\x06health\x12!\n" +
 	"\fis_confirmed\x18\x14 \x01(\bR\visConfirmed\x12\"\n" +
 	"\rnext_group_id\x18\x1e \x01(\x04R\vnextGroupId\x12(\n" +
-	"\x10unread_group_ids\x18( \x03(\x04R\x0eunreadGroupIds\x1a<\n" +
+	"\x10unread_group_ids\x18( \x03(\x04R\x0eunreadGroupIds\x12*\n" +
+	"\x11may_lack_replicas\x18) \x01(\bR\x0fmayLackReplicas\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc0\x04\n" +

@@ -478,6 +478,7 @@ func (m *ReportResponse) CloneVT() *ReportResponse {
 	r.ClusterVersion = m.ClusterVersion
 	r.IsConfirmed = m.IsConfirmed
 	r.NextGroupId = m.NextGroupId
+	r.MayLackReplicas = m.MayLackReplicas
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make(map[uint64]string, len(rhs))
 		for k, v := range rhs {
@@ -1968,6 +1969,9 @@ func (this *ReportResponse) EqualVT(that *ReportResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.MayLackReplicas != that.MayLackReplicas {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4062,6 +4066,18 @@ func (m *ReportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayLackReplicas {
+		i--
+		if m.MayLackReplicas {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.UnreadGroupIds) > 0 {
 		var pksize2 int
@@ -6407,6 +6423,9 @@ func (m *ReportResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.MayLackReplicas {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10978,6 +10997,26 @@ func (m *ReportResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreadGroupIds", wireType)
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackReplicas", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackReplicas = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18452,6 +18491,26 @@ func (m *ReportResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreadGroupIds", wireType)
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayLackReplicas", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayLackReplicas = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
