@@ -23,13 +23,20 @@ func (x *NodeStatus) CountDamaged() uint64 {
 	return x.GetDamagedFileCount() + x.GetDamagedEntryCount() + x.GetDamagedTableCount()
 }
 
-// ClearMeasurements removes what describes the node's current state, for a node whose last report is outdated.
+// ListMeasurementFields returns the names of the fields that describe a node's current state. They are unknown unless HasMeasurements.
+func (*NodeStatus) ListMeasurementFields() []string {
+	return []string{
+		"inline_bytes", "side_bytes", "side_file_count", "key_bytes", "disk_used_bytes", "disk_available_bytes", "space", "uploads_in_flight", "rss_bytes", "peer_count",
+		"memory_full", "damaged_file_count", "damaged_entry_count", "damaged_table_count", "halted_replica_count", "clock_skew_ms", "degraded_reason",
+	}
+}
+
+// ClearMeasurements clears those fields, for a node whose last report is outdated.
 func (x *NodeStatus) ClearMeasurements() {
-	x.InlineBytes, x.SideBytes, x.SideFileCount, x.KeyBytes = 0, 0, 0, nil
-	x.DiskUsedBytes, x.DiskAvailableBytes, x.Space = 0, 0, ""
-	x.UploadsInFlight, x.RssBytes, x.PeerCount, x.MemoryFull = 0, 0, 0, false
-	x.DamagedFileCount, x.DamagedEntryCount, x.DamagedTableCount, x.HaltedReplicaCount = 0, 0, 0, 0
-	x.ClockSkewMs, x.DegradedReason = 0, ""
+	message := x.ProtoReflect()
+	for _, name := range x.ListMeasurementFields() {
+		message.Clear(message.Descriptor().Fields().ByTextName(name))
+	}
 }
 
 // HasMeasurements reports whether the node's sizes and space are known and current.

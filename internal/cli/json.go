@@ -41,6 +41,13 @@ func convertMessage(message proto.Message) map[string]any {
 			object[field.TextName()] = convertValue(field, reflected.Get(field))
 		}
 	}
+	if node, isNode := message.(*api.NodeStatus); isNode && !node.HasMeasurements() {
+		for _, name := range node.ListMeasurementFields() {
+			if !reflected.Has(fields.ByTextName(name)) {
+				object[name] = nil
+			}
+		}
+	}
 	return object
 }
 
