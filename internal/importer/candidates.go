@@ -12,12 +12,12 @@ type candidates map[candidateKey][]*version
 
 // candidateKey selects the versions with equal values in its first three fields, of which each may be unused.
 type candidateKey struct {
-	// content is a digest or, for DecideStatus, a result of describeSize.
+	// content is a digest or, for DecideStatus, a result of describeSize. With content, path is a result of getPathEnd.
 	content, name, path           string
 	usesName, hasID, isSuperseded bool
 }
 
-func newCandidates(h *history, indexesSizes bool) candidates {
+func newCandidates(h *history, indexesSizes, indexesPathEnds bool) candidates {
 	c := make(candidates)
 	for _, v := range h.versions {
 		if v.isExplained && v.file.isExplained {
@@ -32,6 +32,14 @@ func newCandidates(h *history, indexesSizes bool) candidates {
 		}
 		if indexesSizes && v.SizeBytes != nil {
 			keys = append(keys, candidateKey{content: describeSize(v.SizeBytes), name: v.Name, usesName: true})
+		}
+		for _, key := range keys {
+			for elementCount := 2; indexesPathEnds && key.usesName && key.content != ""; elementCount++ {
+				if key.path, _ = getPathEnd(v.Path, elementCount); key.path == "" {
+					break
+				}
+				keys = append(keys, key)
+			}
 		}
 		for _, key := range keys {
 			// A superseded version without an ID may be another file, whose path the one with the ID took.
@@ -82,9 +90,9 @@ func (c candidates) findLatest(key candidateKey, row *Row, ownFile *file, needsC
 }
 
 // findSameName returns an unexplained version of another file with content, and with the name of row or an end of its path, or nil.
-func (c candidates) findSameName(content string, row *Row, ownFile *file, needsCurrent bool) *version {
+func (c candidates) findSameName(content, pathEnd string, row *Row, ownFile *file, needsCurrent bool) *version {
 	for name := range row.ListNames() {
-		if v := c.findLatest(candidateKey{content: content, name: name, usesName: true}, row, ownFile, needsCurrent); v != nil {
+		if v := c.findLatest(candidateKey{content: content, name: name, path: pathEnd, usesName: true}, row, ownFile, needsCurrent); v != nil {
 			return v
 		}
 	}
@@ -94,11 +102,11 @@ func (c candidates) findSameName(content string, row *Row, ownFile *file, needsC
 // findEqualBytes returns an unexplained version of another file with the bytes of row, or nil. It prefers those of findSameName.
 func (c candidates) findEqualBytes(row *Row, ownFile *file) *version {
 	if row.Path == "" {
-		return c.findSameName(string(row.Digest), row, ownFile, false)
+		return c.findSameName(string(row.Digest), "", row, ownFile, false)
 	}
 	latest := c.findLatest(candidateKey{content: string(row.Digest)}, row, ownFile, false)
 	if latest != nil {
-		if named := c.findSameName(string(row.Digest), row, ownFile, false); named != nil {
+		if named := c.findSameName(string(row.Digest), "", row, ownFile, false); named != nil {
 			return named
 		}
 	}

@@ -73,7 +73,7 @@ func (h *history) decideChecked(request *Request, row *Row) Verdict {
 		v.isExplained = isChecked && !request.HasUncheckedDigest || request.isOwnRun(v)
 		v.file.isExplained = (isChecked || request.isOwnRun(v)) && (v == v.file.versions[0] || v.file.isExplained)
 	}
-	d := &decision{history: h, candidates: newCandidates(h, false)}
+	d := &decision{history: h, candidates: newCandidates(h, false, false)}
 	verdict := d.checkDoubt(r)
 	if verdict.State == StateAmbiguous {
 		verdict.Cause = CauseUncheckedRecord

@@ -45,7 +45,7 @@ func decideList(list List, records []Record, isStatus bool) []Verdict {
 	d.visitUndecided(d.match)
 	d.matchKeyOnlyRecords()
 	d.visitUndecided(d.compare)
-	d.candidates = newCandidates(d.history, isStatus)
+	d.candidates = newCandidates(d.history, isStatus, slices.ContainsFunc(list.Rows, func(row Row) bool { return row.isAssumedSaved() }))
 	d.visitUndecided(func(r *decidedRow) { *r.verdict = d.checkDoubt(r) })
 	d.applyAssumptions()
 	d.findPredecessors()
@@ -197,7 +197,7 @@ func (d *decision) checkDoubt(r *decidedRow) Verdict {
 	case len(r.Digest) == 0 && !d.isPresumedUnchanged(r) && (isAmbiguous || r.Assumption != AssumeNothing):
 		verdict = Verdict{State: StateNeedsDigest}
 	case isAmbiguous:
-		if same := d.findSameNameOf(r, d.hasJob); same != nil {
+		if same := d.findSameNameOf(r, "", d.hasJob); same != nil {
 			verdict = makeVerdict(StateAmbiguous, CauseEqualBytes, same)
 			verdict.HasSameName = true
 		}
@@ -221,63 +221,16 @@ func (d *decision) findEqualNameOf(r *decidedRow) *version {
 }
 
 // findSameNameOf returns an unexplained version with the bytes of r, and with its name or an end of its path, or nil.
-func (d *decision) findSameNameOf(r *decidedRow, needsCurrent bool) *version {
+// Unless pathEnd is empty, the version's path ends with that.
+func (d *decision) findSameNameOf(r *decidedRow, pathEnd string, needsCurrent bool) *version {
 	if len(r.Digest) == 0 {
 		if !d.isPresumedUnchanged(r) || r.match != nil || len(r.SHA256) > 0 {
 			return nil
 		}
-		return d.candidates.findSameName(describeSize(r.SizeBytes), &r.Row, nil, true)
+		return d.candidates.findSameName(describeSize(r.SizeBytes), pathEnd, &r.Row, nil, true)
 	}
 	if earlier := findEarlierBytes(&r.Row, r.match); earlier != nil && !needsCurrent && slices.Contains(slices.Collect(r.ListNames()), earlier.Name) {
 		return earlier
 	}
-	return d.candidates.findSameName(string(r.Digest), &r.Row, r.match, needsCurrent)
-}
-
-// applyAssumptions pairs the rows that are assumed to be saved with unexplained records, equal names first.
-func (d *decision) applyAssumptions() {
-	var assumed []*decidedRow
-	needsRecord := make(map[*decidedRow]bool)
-	for index := range d.rows {
-		r := &d.rows[index]
-		// An empty file is not ambiguous by its bytes, but must not be saved again with the rest of its moved directory.
-		isMovable := r.verdict.State == StateAmbiguous || r.verdict.State == StateSave && r.match == nil && r.isEmpty()
-		if isMovable && (r.Assumption == AssumeSaved || r.Assumption == AssumeSavedIfSameName) {
-			assumed = append(assumed, r)
-			needsRecord[r] = r.Assumption == AssumeSaved && r.verdict.Cause == CauseEqualBytes
-		}
-	}
-	pairRows := func(find func(*decidedRow) *version) {
-		assumed = slices.DeleteFunc(assumed, func(r *decidedRow) bool {
-			saved := find(r)
-			if saved != nil {
-				*r.verdict = assumeDuplicate(r, saved)
-			}
-			return saved != nil
-		})
-	}
-	pairRows(func(r *decidedRow) *version {
-		return d.findSameNameOf(r, d.hasJob && r.Assumption == AssumeSavedIfSameName)
-	})
-	pairRows(func(r *decidedRow) *version {
-		if r.Assumption != AssumeSaved || r.verdict.State != StateAmbiguous {
-			return nil
-		}
-		return d.findEqualBytesOf(r)
-	})
-	for _, r := range assumed {
-		if needsRecord[r] {
-			r.verdict.HasSameName = false
-		} else {
-			*r.verdict = d.checkDoubt(r)
-		}
-	}
-}
-
-// assumeDuplicate explains saved by r. Nothing of an assumption is stored.
-func assumeDuplicate(r *decidedRow, saved *version) Verdict {
-	verdict := makeDuplicate(&r.Row, saved)
-	verdict.IsAssumed, verdict.AddsID = true, false
-	saved.isExplained, saved.file.isExplained = true, true
-	return verdict
+	return d.candidates.findSameName(string(r.Digest), pathEnd, &r.Row, r.match, needsCurrent)
 }
