@@ -43,6 +43,9 @@ func TestOnlyAnAdminSuppliesTimesAndKeys(t *testing.T) {
 	require.EqualValues(t, 1234, page.Records[0].TimeUnixMs)
 	_, err = reader.ListKeys(t.Context(), &api.ListKeysRequest{Group: "team.a"})
 	require.NoError(t, err)
+	step.GetRestore().Finish = true
+	_, err = admin.Execute(t.Context(), step)
+	require.NoError(t, err)
 	_, err = reader.CheckImport(t.Context(), &api.CheckImportRequest{Group: "team.a"})
 	require.NoError(t, err)
 	for _, request := range []*api.CheckImportRequest{
