@@ -100,6 +100,11 @@ func (m *jobModel) importSomeFiles() {
 			}
 		}
 	}
+	m.requireSavedOnce(listed)
+}
+
+// requireSavedOnce requires that the log has gained one record for each of listed that was new or changed.
+func (m *jobModel) requireSavedOnce(listed []*modelFile) {
 	for _, file := range listed {
 		if file.letter != file.savedLetter {
 			file.savedLetter, file.offset = file.letter, len(m.expectedLetters)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/clitest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
@@ -24,17 +26,19 @@ func TestStatus(t *testing.T) {
 	t.Parallel()
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	runTests(t, sh, map[string]func(fixture){
-		"Counts":                   testCounts,
-		"ManifestOfOtherDirectory": testManifestOfOtherDirectory,
-		"Overrides":                testOverrides,
-		"ChangedFile":              testChangedFile,
-		"ListsAgain":               testListsAgain,
-		"Prefix":                   testPrefix,
-		"ComparesUnstoredDigest":   testComparesUnstoredDigest,
-		"ComparesObject":           testComparesObject,
-		"FileListedTwice":          testFileListedTwice,
-		"ChangedObject":            testChangedObject,
-		"SizeOfHTTPFile":           testSizeOfHTTPFile,
+		"Counts":                    testCounts,
+		"ManifestOfOtherDirectory":  testManifestOfOtherDirectory,
+		"Overrides":                 testOverrides,
+		"ChangedFile":               testChangedFile,
+		"ListsAgain":                testListsAgain,
+		"WaitFailsWithoutFinalScan": testWaitFailsWithoutFinalScan,
+		"UnreadableFile":            testUnreadableFile,
+		"Prefix":                    testPrefix,
+		"ComparesUnstoredDigest":    testComparesUnstoredDigest,
+		"ComparesObject":            testComparesObject,
+		"FileListedTwice":           testFileListedTwice,
+		"ChangedObject":             testChangedObject,
+		"SizeOfHTTPFile":            testSizeOfHTTPFile,
 	})
 }
 
@@ -75,6 +79,10 @@ func testManifestOfOtherDirectory(f fixture) {
 	args := append([]string{"import-status", "--wait", "--timeout=2s"}, f.writeManifest("mapper1/list.csv", "p", "late/p")...)
 	f.followAdvice(sameFilesAdvice, "AB", args...)
 	f.Run(append(args, "--skip-ambiguous")...)
+
+	f.Environment = []string{"SIDELOG_SKIP_AMBIGUOUS=true"}
+	f.requireStates("0 1", "mapper1/list.csv", "p", "late/p")
+	f.requireStates("missing 0 1", "mapper1/list.csv", "unsaved/p", "p", "late/p")
 }
 
 func testOverrides(f fixture) {
@@ -117,6 +125,59 @@ func testListsAgain(f fixture) {
 	f.writeFiles("q=B")
 	f.requireManifestImport("AB", "q")
 	require.NoError(f.T, clitest.WaitForExit(f.T, waiter))
+}
+
+// The scan that finds the last file skips the groups that were complete, which may have new files by then.
+func testWaitFailsWithoutFinalScan(f fixture) {
+	var isHeld atomic.Bool
+	listings := make(chan chan struct{})
+	f.startMockStore(func(writer http.ResponseWriter, _ string) {
+		if release := make(chan struct{}); isHeld.Load() {
+			listings <- release
+			select {
+			case <-release:
+			case <-f.T.Context().Done():
+			}
+		}
+		writeListing(writer, "A", lastPage)
+	})
+	waitForListing := func() (release chan struct{}) {
+		select {
+		case release = <-listings:
+		case <-time.After(clitest.WaitTimeout):
+			require.FailNow(f.T, "import-status did not list the prefix again")
+		}
+		return release
+	}
+	f.requireManifestImport("A", "s3://night/in/")
+	manifest := clitest.WriteFile(f.T, f.Directory, "two-groups.txt", fmt.Sprintf("%s s3://night/in/\n%[1]s.late q\n", f.group))
+	isHeld.Store(true)
+	waiter := f.StartProcess(f.NewCommand("import-status", "--wait", "--job-id=j", "--manifest", manifest))
+	close(waitForListing())
+	release := waitForListing()
+	f.writeFiles("q=B")
+	f.Run("import", f.group+".late", "q", "--job-id=j", "--create")
+	close(release)
+	waitForListing()
+	require.NoError(f.T, waiter.Signal(syscall.SIGINT))
+	require.Error(f.T, clitest.WaitForExit(f.T, waiter))
+}
+
+func testUnreadableFile(f fixture) {
+	f.writeFiles("p=A", "q=B")
+	f.requireManifestImport("AB", "p", "q=B")
+	for _, name := range []string{"p", "q"} {
+		require.NoError(f.T, os.Chmod(filepath.Join(f.Directory, name), 0))
+	}
+	sh, args := f.Shell, f.buildManifestArgs("import-status --list", "p", "q=B")
+	if os.Geteuid() == 0 {
+		sh.Binary, args = "setpriv", append([]string{"--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all", devtest.GetBinary(f.T)}, args...)
+		if _, stderr, err := sh.TryRun(append(args[:3:3], "version")...); err != nil {
+			devtest.SkipUnlessCI(f.T, "setpriv cannot drop the capability to read any file: %s", stderr)
+		}
+	}
+	files := clitest.RunJSONLines[fileOutput](sh, args...)
+	require.Equal(f.T, []string{"unknown", "saved"}, []string{files[0].State, files[1].State})
 }
 
 func testPrefix(f fixture) {
