@@ -450,7 +450,7 @@ type ImportFile struct {
 	// the name are no sign of a change.
 	SharesName bool `protobuf:"varint,5,opt,name=shares_name,json=sharesName,proto3" json:"shares_name,omitempty"`
 	// The remaining fields are those of earlier importers and their records. Without checked_offset, a new
-	// file with the entry_fingerprint and bytes of a saved one is refused. They have no other effect.
+	// file with an entry_fingerprint is refused if a saved one has its bytes, and that fingerprint or none. They have no other effect.
 	Fingerprint      uint64 `protobuf:"fixed64,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	RelativePath     []byte `protobuf:"bytes,12,opt,name=relative_path,json=relativePath,proto3" json:"relative_path,omitempty"`
 	EntryFingerprint uint64 `protobuf:"fixed64,15,opt,name=entry_fingerprint,json=entryFingerprint,proto3" json:"entry_fingerprint,omitempty"`

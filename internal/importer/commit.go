@@ -136,6 +136,9 @@ func (h *history) decideUnchecked(request *Request, row *Row) Verdict {
 				return makeVerdict(StateConflict, CauseChanged, v.file.getCurrent())
 			}
 			match = v.file
+		case isNamed && !hasKey(v):
+			// An importer with a checked offset saves equal files under one index, so Copy may be too low for a new file.
+			return makeVerdict(StateConflict, CauseEqualBytes, v)
 		default:
 			return makeVerdict(StateAmbiguous, CauseEqualBytes, v)
 		}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -21,6 +22,8 @@ const (
 	maxScanMarkCount = 1 << 14
 	// minMarkedScanLength is the number of records that a scan must pass to get a mark.
 	minMarkedScanLength = 2
+	// maxFingerprintScanLength bounds the records that findRecordWithoutFingerprint reads, which keeps the appends of equal files linear.
+	maxFingerprintScanLength = 256
 )
 
 // scanKey identifies the search for the records of other runs that one run repeats for each of its files with a term.
@@ -117,20 +120,39 @@ func (d *importDecision) refuseRenamedFile(c *recordCollector, verdict importer.
 		return verdict
 	}
 	saved, digest := c.find.get(deriveNumericKey(keyKindImportFingerprint, d.JobID, d.File.EntryFingerprint)), d.findDigest(c)
+	if saved == nil || len(digest) > 0 && !slices.Equal(saved.Digest, digest) {
+		saved = d.findRecordWithoutFingerprint(c, digest)
+	}
 	switch {
 	case saved == nil || saved.ImportFile.RunId == d.File.RunId || saved.ImportFile.NameIsId && d.File.NameIsId:
 		return verdict
 	case len(digest) == 0:
 		return importer.Verdict{State: importer.StateNeedsDigest}
-	case !slices.Equal(saved.Digest, digest):
-		return verdict
 	}
 	c.add(saved)
 	verdict = importer.Verdict{State: importer.StateAmbiguous, Cause: importer.CauseEqualBytes, Record: new(readImportRecord(saved))}
-	if d.File.HasHardLinks {
-		verdict.State = importer.StateConflict // It may be a further link, which --skip-ambiguous must not drop.
+	if d.File.HasHardLinks || saved.ImportFile.EntryFingerprint == 0 {
+		verdict.State = importer.StateConflict // It may be another file, which --skip-ambiguous must not drop.
 	}
 	return verdict
+}
+
+// findRecordWithoutFingerprint returns a local file with digest that a later importer has saved in the job, or nil.
+func (d *importDecision) findRecordWithoutFingerprint(c *recordCollector, digest []byte) *pb.KeyRecord {
+	if len(digest) == 0 || slices.Equal(digest, emptyDigest) {
+		return nil
+	}
+	readCount := 0
+	for key := range c.find.list(makeTerm(logstore.TermDigest, digest), math.MaxUint64) {
+		file := key.ImportFile
+		if file.RunId != 0 && file.EntryFingerprint == 0 && bytes.HasPrefix(file.Source, []byte("/")) && (!file.NameIsId || !d.File.NameIsId) && key.IsImportKey(d.JobID) {
+			return key
+		}
+		if readCount++; readCount == maxFingerprintScanLength {
+			break
+		}
+	}
+	return nil
 }
 
 // findDigest returns the request's digest, or else that of a collected record with its SHA-256, or nil.

@@ -187,4 +187,13 @@ func TestPreviousImporterSavesNoRenamedFileAgain(t *testing.T) {
 	}
 	require.NoError(t, os.Link(filepath.Join(released.Directory, "after.done"), filepath.Join(released.Directory, "link")))
 	released.requireRefusal("link --job-id=j --skip-ambiguous", `equal bytes`, "AB")
+
+	// The records of this release's importer have no fingerprint, and all have the copy index 0.
+	current := c.current
+	current.writeFiles("new=C", "m0/p=D", "m1/p=D", "m2/p=D")
+	current.requireImport("new m0/p m1/p --job-id=j", "ABCDD")
+	current.rename("new", "new.done")
+	released.requireRefusal("new.done --job-id=j --skip-ambiguous", `equal bytes`, "ABCDD")
+	released.requireRefusal("m0/p m1/p m2/p --job-id=j --skip-ambiguous", `equal bytes`, "ABCDD")
+	released.requireImport("m0/p m1/p --job-id=j", "ABCDD")
 }
