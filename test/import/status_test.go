@@ -82,7 +82,7 @@ func testManifestOfOtherDirectory(f fixture) {
 
 	f.Environment = []string{"SIDELOG_SKIP_AMBIGUOUS=true"}
 	f.requireStates("0 1", "mapper1/list.csv", "p", "late/p")
-	f.requireStates("missing 0 1", "mapper1/list.csv", "unsaved/p", "p", "late/p")
+	f.requireStates("unknown unknown 1", "mapper1/list.csv", "unsaved/p", "p", "late/p") // Either of the first two may be mapper0/p.
 }
 
 func testOverrides(f fixture) {
