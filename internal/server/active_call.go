@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -273,4 +275,15 @@ func (m *clientMemory) removeSession(caller *session) {
 			call.unsentBytes, call.isDisconnected = 0, true
 		})
 	}
+}
+
+// listCalls returns the calls of all sessions.
+func (m *clientMemory) listCalls() (calls []*activeCall) {
+	for key := range m.sessions.Range {
+		caller := key.(*session)
+		caller.mutex.Lock()
+		calls = slices.AppendSeq(calls, maps.Keys(caller.calls))
+		caller.mutex.Unlock()
+	}
+	return calls
 }

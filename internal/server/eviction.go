@@ -6,7 +6,6 @@ package server
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -88,15 +87,9 @@ func (m *clientMemory) coverShortages(shortages map[*memory.Pool]memory.Shortage
 // listStalledCalls returns the calls that stall on a pool with a shortage, by rising deadline.
 func (m *clientMemory) listStalledCalls(shortages map[*memory.Pool]memory.Shortage) (stalled []stalledCall) {
 	now := time.Now()
-	for key := range m.sessions.Range {
-		caller := key.(*session)
-		caller.mutex.Lock()
-		calls := slices.Collect(maps.Keys(caller.calls))
-		caller.mutex.Unlock()
-		for _, call := range calls {
-			if candidate := call.findStall(now, shortages); shortages[candidate.pool].SizeBytes > 0 {
-				stalled = append(stalled, candidate)
-			}
+	for _, call := range m.listCalls() {
+		if candidate := call.findStall(now, shortages); shortages[candidate.pool].SizeBytes > 0 {
+			stalled = append(stalled, candidate)
 		}
 	}
 	slices.SortFunc(stalled, func(a, b stalledCall) int { return a.deadline.Compare(b.deadline) })

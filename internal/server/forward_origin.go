@@ -9,7 +9,6 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
-	"maps"
 	"slices"
 	"strings"
 
@@ -127,21 +126,15 @@ func (s *server) adoptOrigin(ctx context.Context, call *activeCall, values []str
 // revokeCertificates also ends the forwarded calls of certificates, whose entry node may not know of the revocation.
 func (s *server) revokeCertificates(certificates []*api.RevokedCertificate) {
 	s.tlsGuard.Revoke(certificates)
-	for key := range s.clientMemory.sessions.Range {
-		sender := key.(*session)
-		sender.mutex.Lock()
-		calls := slices.Collect(maps.Keys(sender.calls))
-		sender.mutex.Unlock()
-		for _, call := range calls {
-			call.mutex.Lock()
-			caller, abort := call.origin, call.abort
-			call.mutex.Unlock()
-			if caller == nil || abort == nil {
-				continue
-			}
-			if err := s.tlsGuard.CheckRevocation(&caller.Identity); err != nil {
-				abort(api.Unknownf(api.GetCode(err), "%v", err))
-			}
+	for _, call := range s.clientMemory.listCalls() {
+		call.mutex.Lock()
+		caller, abort := call.origin, call.abort
+		call.mutex.Unlock()
+		if caller == nil || abort == nil {
+			continue
+		}
+		if err := s.tlsGuard.CheckRevocation(&caller.Identity); err != nil {
+			abort(api.Unknownf(api.GetCode(err), "%v", err))
 		}
 	}
 }

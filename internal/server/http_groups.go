@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net/http"
 
 	"github.com/milvale/sidelog/api"
@@ -69,15 +70,7 @@ func handleDeleteGroup(c *call) error {
 
 func handleGetGroup(c *call) error {
 	request := &api.GetGroupRequest{Group: c.group, Consistency: c.parseConsistency()}
-	if err := c.authorize(api.Log_GetGroup_FullMethodName, request); err != nil {
-		return err
-	}
-	return c.route(routedOperation{attempt: func(groupID uint64) error {
-		ctx, cancel := c.newContext()
-		defer cancel()
-		request.GroupId = groupID
-		return c.writeGroupStatus(c.log.GetGroup(ctx, request))
-	}})
+	return routeStatusRequest(c, api.Log_GetGroup_FullMethodName, request, c.log.GetGroup)
 }
 
 func handleTruncate(c *call) error {
@@ -122,20 +115,22 @@ func (c *call) executeCommand(request *api.CommandRequest) error {
 	if request.GetSetCursor() != nil || request.GetDeleteCursor() != nil || request.GetSetRetention() != nil {
 		request.SettingVersion = c.parseOptionalUint("setting_version")
 	}
-	if err := c.authorize(api.Log_Execute_FullMethodName, request); err != nil {
+	return routeStatusRequest(c, api.Log_Execute_FullMethodName, request, c.log.Execute)
+}
+
+// routeStatusRequest authorizes request as method, runs handle on the node that serves it, and writes the group's status.
+func routeStatusRequest[Request groupRequest](c *call, method string, request Request, handle func(context.Context, Request) (*api.GroupStatus, error)) error {
+	if err := c.authorize(method, request); err != nil {
 		return err
 	}
 	return c.route(routedOperation{attempt: func(groupID uint64) error {
 		ctx, cancel := c.newContext()
 		defer cancel()
-		request.GroupId = groupID
-		return c.writeGroupStatus(c.log.Execute(ctx, request))
+		pinGroup(request, groupID)
+		status, err := handle(ctx, request)
+		if err == nil {
+			writeJSON(c.writer, http.StatusOK, encodeGroupStatus(status))
+		}
+		return err
 	}})
-}
-
-func (c *call) writeGroupStatus(status *api.GroupStatus, err error) error {
-	if err == nil {
-		writeJSON(c.writer, http.StatusOK, encodeGroupStatus(status))
-	}
-	return err
 }
