@@ -92,15 +92,21 @@ func (g *Group) Delete(ctx context.Context, force bool) error {
 }
 
 // changeCatalog is callCluster for a request whose delayed or repeated attempts must not undo a later request.
+// It starts again at a new catalog version if a concurrent call superseded it, provided that no attempt can have taken effect.
 func changeCatalog[Request, Response any](ctx context.Context, c *Client,
 	method unaryMethod[api.ClusterClient, Request, *Response], request Request,
 ) (*Response, error) {
 	router := c.newAnyNodeRouter()
-	return catalogversion.RunChange(ctx,
-		func(request *api.ResolveGroupsRequest) (*api.Routes, error) {
-			return callCluster(ctx, c, router, api.ClusterClient.ResolveGroups, request)
-		},
-		func(ctx context.Context) (*Response, error) { return callCluster(ctx, c, router, method, request) })
+	for {
+		routes, err := callCluster(ctx, c, router, api.ClusterClient.ResolveGroups, &api.ResolveGroupsRequest{})
+		if err != nil {
+			return nil, err
+		}
+		response, err := callCluster(catalogversion.WithVersion(ctx, routes.CatalogVersion), c, router, method, request)
+		if failure := api.AsError(err); !failure.GetSuperseded() || failure.Outcome != api.Outcome_OUTCOME_REFUSED {
+			return response, err
+		}
+	}
 }
 
 // wasRemovedByEarlierAttempt reports whether a removal failed only because it

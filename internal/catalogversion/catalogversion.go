@@ -6,6 +6,7 @@ package catalogversion
 import (
 	"context"
 	"strconv"
+	"time"
 
 	"google.golang.org/grpc/metadata"
 
@@ -49,21 +50,17 @@ func parseVersion(values []string) (uint64, error) {
 	return version, nil
 }
 
-// RunChange calls change at the version that resolveGroups returns. It starts again
-// if a concurrent call superseded change, provided that no attempt can have taken effect.
-func RunChange[Response any](
-	ctx context.Context,
-	resolveGroups func(*api.ResolveGroupsRequest) (*api.Routes, error),
-	change func(context.Context) (*Response, error),
-) (*Response, error) {
-	for {
-		routes, err := resolveGroups(&api.ResolveGroupsRequest{})
-		if err != nil {
-			return nil, err
-		}
-		response, err := change(WithVersion(ctx, routes.CatalogVersion))
-		if failure := api.AsError(err); !failure.GetSuperseded() || failure.Outcome != api.Outcome_OUTCOME_REFUSED {
-			return response, err
-		}
+type arrivalKey struct{}
+
+// WithArrival records that a request has just arrived. It precedes any step that can block.
+func WithArrival(ctx context.Context) context.Context {
+	return context.WithValue(ctx, arrivalKey{}, time.Now())
+}
+
+// GetArrivalTime returns the time of WithArrival, or else the present time.
+func GetArrivalTime(ctx context.Context) time.Time {
+	if arrivalTime, exists := ctx.Value(arrivalKey{}).(time.Time); exists {
+		return arrivalTime
 	}
+	return time.Now()
 }

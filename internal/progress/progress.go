@@ -1,7 +1,11 @@
 // Package progress lets a timeout see the bytes that move before their message is complete.
 package progress
 
-import "context"
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
 
 type reporterKey struct{}
 
@@ -15,4 +19,34 @@ func Report(ctx context.Context) {
 	if report, ok := ctx.Value(reporterKey{}).(func()); ok {
 		report()
 	}
+}
+
+// clockOrigin is the zero of Activity.lastTime.
+var clockOrigin = time.Now()
+
+// Activity holds when a transfer last moved bytes. Any goroutine may use it.
+type Activity struct{ lastTime atomic.Int64 }
+
+// Record notes that bytes have moved.
+func (a *Activity) Record() { a.lastTime.Store(int64(time.Since(clockOrigin))) }
+
+// GetRemainingTime returns the time until idleTimeout has passed since the last Record. It is 0 without one, or if a is nil.
+func (a *Activity) GetRemainingTime(idleTimeout time.Duration) time.Duration {
+	if a == nil || a.lastTime.Load() == 0 {
+		return 0
+	}
+	return max(0, time.Duration(a.lastTime.Load())+idleTimeout-time.Since(clockOrigin))
+}
+
+type activityKey struct{}
+
+// WithActivity returns a context for the reader of a source whose incomplete messages are recorded in activity.
+func WithActivity(ctx context.Context, activity *Activity) context.Context {
+	return context.WithValue(ctx, activityKey{}, activity)
+}
+
+// GetActivity returns the Activity of ctx, or nil.
+func GetActivity(ctx context.Context) *Activity {
+	activity, _ := ctx.Value(activityKey{}).(*Activity)
+	return activity
 }
