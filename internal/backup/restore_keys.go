@@ -14,17 +14,19 @@ import (
 	"github.com/milvale/sidelog/internal/replica"
 )
 
-// visitGroupKeys passes the pages of the group's key records to visit.
-func (r *groupRestorer) visitGroupKeys(ctx context.Context, visit func([]*api.SavedKey) error) error {
-	for afterSequence := uint64(0); ; r.reportProgress() {
-		page, err := r.group.ListKeys(ctx, afterSequence)
-		if err == nil {
-			err = visit(page.Keys)
+// listGroupKeys returns the group's key table.
+func (r *groupRestorer) listGroupKeys(ctx context.Context) keySource {
+	return func(visit func([]*api.SavedKey) error) error {
+		for afterSequence := uint64(0); ; r.reportProgress() {
+			page, err := r.group.ListKeys(ctx, afterSequence)
+			if err == nil {
+				err = visit(page.Keys)
+			}
+			if err != nil || page.Status != nil {
+				return err
+			}
+			afterSequence = page.Keys[len(page.Keys)-1].Sequence
 		}
-		if err != nil || page.Status != nil {
-			return err
-		}
-		afterSequence = page.Keys[len(page.Keys)-1].Sequence
 	}
 }
 
@@ -34,7 +36,7 @@ func (r *groupRestorer) checkRecoveredKeys(ctx context.Context) error {
 	if page, err := r.group.ListKeys(ctx, math.MaxUint64); err != nil || (page.OriginalGroupId == 0 && len(page.KeptLogs) == 0) {
 		return err
 	}
-	if isEqual, err := compareKeys(r.reader.visitKeys, func(visit func([]*api.SavedKey) error) error { return r.visitGroupKeys(ctx, visit) }); err != nil || isEqual {
+	if isEqual, err := compareKeys(r.reader.visitKeys, r.listGroupKeys(ctx)); err != nil || isEqual {
 		return err
 	}
 	return errors.New("the group was recovered during its restore, and lacks some of the backup's keys; delete it and restore again")
@@ -46,9 +48,9 @@ type keySource func(visit func([]*api.SavedKey) error) error
 func (s keySource) visitRecords(visit func(*pb.KeyRecord)) error {
 	return s(func(keys []*api.SavedKey) error {
 		for _, key := range keys {
-			record, err := decodeSavedKey(key)
-			if err != nil {
-				return err
+			record := &pb.KeyRecord{}
+			if err := record.UnmarshalVT(key.Record); err != nil {
+				return fmt.Errorf("decode key %d: %w", key.Sequence, err)
 			}
 			visit(record)
 		}
@@ -104,12 +106,4 @@ func mayBePinned(record *pb.KeyRecord) bool { return record.Pinned || record.Met
 func isKeyExpired(record *pb.KeyRecord, now time.Time) bool {
 	age := now.Sub(time.UnixMilli(record.TimeUnixMs))
 	return age > replica.PinnedKeyLifetime || (!mayBePinned(record) && age > replica.KeyLifetime)
-}
-
-func decodeSavedKey(key *api.SavedKey) (*pb.KeyRecord, error) {
-	record := &pb.KeyRecord{}
-	if err := record.UnmarshalVT(key.Record); err != nil {
-		return nil, fmt.Errorf("decode key %d: %w", key.Sequence, err)
-	}
-	return record, nil
 }
