@@ -46,22 +46,13 @@ func newBackupClient(w *workload, report *Report, path string) (*backupClient, e
 	return &backupClient{workload: w, report: report, directory: directory}, err
 }
 
-// start runs the client until stop is called.
-func (b *backupClient) start(ctx context.Context, seed uint64) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		for random := rand.New(rand.NewPCG(seed, 0xbac)); wakeup.Sleep(ctx, chooseDuration(random, 500*time.Millisecond, 3*time.Second)); {
-			if err := b.runCycle(ctx, random); err != nil && ctx.Err() == nil {
-				b.report.addViolations(err)
-				return
-			}
+// run saves, restores and prunes until ctx ends or a check fails.
+func (b *backupClient) run(ctx context.Context, seed uint64) {
+	for random := rand.New(rand.NewPCG(seed, 0xbac)); wakeup.Sleep(ctx, chooseDuration(random, 500*time.Millisecond, 3*time.Second)); {
+		if err := b.runCycle(ctx, random); err != nil && ctx.Err() == nil {
+			b.report.addViolations(err)
+			return
 		}
-	}()
-	return func() {
-		cancel()
-		<-done
 	}
 }
 

@@ -74,27 +74,16 @@ func newKeyedGroups(ctx context.Context, connection *client.Client, report *Repo
 	return groups, nil
 }
 
-// startKeyClients appends new keys and repeats earlier ones until stop is called.
-func (r *runner) startKeyClients(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var clients sync.WaitGroup
-	for index, g := range r.keyedGroups {
-		random := rand.New(rand.NewPCG(r.config.Seed, uint64(0x6b00+index)))
-		clients.Go(func() {
-			for wakeup.Sleep(ctx, chooseDuration(random, 0, 100*time.Millisecond)) {
-				stepContext, cancelStep := context.WithTimeout(ctx, 3*time.Second)
-				g.appendNewKeys(stepContext)
-				violation, _ := g.repeatKeys(stepContext, g.chooseKeys(random, keyBurstCount/4))
-				if cancelStep(); violation != nil {
-					r.report.addViolations(violation)
-					return
-				}
-			}
-		})
-	}
-	return func() {
-		cancel()
-		clients.Wait()
+// runClient appends new keys and repeats earlier ones until ctx ends or a check fails.
+func (g *keyedGroup) runClient(ctx context.Context, random *rand.Rand) {
+	for wakeup.Sleep(ctx, chooseDuration(random, 0, 100*time.Millisecond)) {
+		stepContext, cancelStep := context.WithTimeout(ctx, 3*time.Second)
+		g.appendNewKeys(stepContext)
+		violation, _ := g.repeatKeys(stepContext, g.chooseKeys(random, keyBurstCount/4))
+		if cancelStep(); violation != nil {
+			g.report.addViolations(violation)
+			return
+		}
 	}
 }
 

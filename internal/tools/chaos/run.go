@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -139,8 +141,14 @@ func (r *runner) runLoad(ctx context.Context) error {
 	startTime := time.Now()
 	defer func() { r.report.DurationSeconds = time.Since(startTime).Seconds() }()
 	defer r.workload.startClients(ctx, r.config.Seed)()
-	defer r.backups.start(ctx, r.config.Seed)()
-	defer r.startKeyClients(ctx)()
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	clientContext, stopClients := context.WithCancel(ctx)
+	defer stopClients()
+	clients.Go(func() { r.backups.run(clientContext, r.config.Seed) })
+	for index, g := range r.keyedGroups {
+		clients.Go(func() { g.runClient(clientContext, rand.New(rand.NewPCG(r.config.Seed, uint64(0x6b00+index)))) })
+	}
 	if r.config.isExternal() || len(selectFaults(r.config.Faults)) == 0 {
 		wakeup.Sleep(ctx, r.config.Duration)
 		return nil

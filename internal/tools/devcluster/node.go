@@ -210,3 +210,11 @@ func (n *Node) describeExit() error {
 	<-process.Exited()
 	return fmt.Errorf("node %d (%s) exited with %v; %s ends with:\n%s", n.Index, n.Address, process.command.ProcessState, n.LogPath, n.ReadLogTail())
 }
+
+// SetAddress makes the node listen on and advertise address from its next start
+// on. The caller keeps address reserved.
+func (n *Node) SetAddress(address string) {
+	n.Address, n.Advertise = address, address
+	// The last occurrence of a flag applies.
+	n.Command = append(n.Command, "--listen", address, "--advertise", address)
+}

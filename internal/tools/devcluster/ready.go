@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -133,10 +134,8 @@ func waitUntil(ctx context.Context, nodes []*Node, step string, attempt func(con
 		if err == nil {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !wakeup.Sleep(ctx, pollInterval) {
 			return fmt.Errorf("%s: %w; last attempt: %w", step, ctx.Err(), err)
-		case <-time.After(pollInterval):
 		}
 	}
 }
