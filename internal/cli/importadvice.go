@@ -82,9 +82,8 @@ func (c commandLine) formatAdvice(files []importFile, results []client.ImportRes
 		entry := importEntry{group: files[index].group, path: files[index].path, override: resolutions[0]}
 		if result.Conflict.IsByName && result.Conflict.CorrectsOffset == nil {
 			offsetAdvice = "\nIf an ambiguous file is a new version of a saved one, --correct=PATH@OFFSET says of which; 'sidelog import-status --job-id=ID --list' shows the offsets."
-		} else {
-			sameFiles = append(sameFiles, importFile{importEntry: entry})
 		}
+		sameFiles = append(sameFiles, importFile{importEntry: entry})
 		entry.override = resolutions[len(resolutions)-1]
 		otherFiles = append(otherFiles, importFile{importEntry: entry})
 		isMoved[files[index].directory] = isMoved[files[index].directory] || result.Conflict.AcceptsAssumeSaved
@@ -104,7 +103,7 @@ func (c commandLine) formatAdvice(files []importFile, results []client.ImportRes
 		}
 	}
 	const (
-		sameAdvice  = "If the refused files are the saved ones, this command skips those that are unchanged and saves the others as new versions:\n  "
+		sameAdvice  = "If the refused files are the saved ones, this command skips those that are unchanged and saves the others, as new versions where one saved file fits:\n  "
 		otherAdvice = "If the ambiguous files are other files than the saved ones, this command saves them, and any changed file as a new version:\n  "
 	)
 	sameCommand, otherCommand := c.formatCommand(sameFiles), c.formatCommand(otherFiles)

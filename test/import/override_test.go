@@ -205,6 +205,10 @@ func testAdviceOmitsUncertainOffset(f fixture) {
 	f.requireImport("a/part b/part --job-id=j", "AB")
 	f.requireRefusal("c/part --job-id=j", `--correct=PATH@OFFSET says of which`, "AB")
 	require.Contains(f.T, f.followAdvice(0, "ABC", f.buildArgs("c/part --job-id=j")...), "--assume-new=c/part")
+
+	f.rename("a", "moved")
+	f.writeFiles("d/part=D")
+	require.Contains(f.T, f.followAdvice(sameFilesAdvice, "ABCD", f.buildArgs("moved/part d/part --job-id=j")...), "--assume-saved=moved/part --assume-new=d/part")
 }
 
 // The check does not read the large file of the other group, so --assume-new for the whole directory would save it again.
