@@ -148,7 +148,8 @@ type ImportOptions struct {
 type ImportResult struct {
 	AppendResult
 	SizeBytes int64
-	Digest    []byte
+	// Digest is nil if the import has ended before it compared the file's bytes with its group.
+	Digest []byte
 	// IsAmbiguous is set if the file may or may not be the earlier record that AppendResult locates.
 	IsAmbiguous bool
 	// IsAssumed is set if Assumption or SkipAmbiguous has made the file a duplicate. A later import needs that override again.

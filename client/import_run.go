@@ -167,6 +167,9 @@ func (g *groupRun) finishFiles(groupError error) {
 		if file.lacksID && !file.isDone && !isDryRun {
 			file.result.AppendResult = AppendResult{}
 		}
+		if !g.isChecked && !isDryRun && !file.isRepeated && file.isMissing() && !file.isDone {
+			file.result.Digest = nil
+		}
 		switch result := &file.result; {
 		case file.isDone, file.isRepeated:
 			continue

@@ -29,6 +29,7 @@ func TestUnattendedImport(t *testing.T) {
 	f.run("ResumeReadsOnlyMissingFiles", testResumeReadsOnlyMissingFiles)
 	f.run("StoreOutage", testImportOutlastsStoreOutage)
 	f.run("UncheckedGroup", testRetryOfUncheckedGroupFindsConflict)
+	f.run("UncheckedFile", testUncheckedFileHasNoDigest)
 	f.run("UnansweredCheck", testUnansweredCheckDelaysNoOtherGroup)
 	f.run("StalledSource", testStalledSourceDelaysNoOtherGroup)
 	f.run("EndOfContext", testImportReportsEndOfContextDuringOutage)
@@ -262,6 +263,18 @@ func testImportReportsEndOfContextDuringOutage(t *testing.T, f *fixture) {
 	_, err := f.client.Import(ctx, []client.ImportFile{object}, client.ImportOptions{})
 	requireRefused(t, err, api.Code_CODE_TIMEOUT)
 	require.ErrorContains(t, err, client.ErrStoreUnavailable.Error())
+}
+
+// sidelog import advises an override for a whole directory only if each unsaved file in it has a Digest.
+func testUncheckedFileHasNoDigest(t *testing.T, f *fixture) {
+	groups := f.createGroups(2)
+	object := makeUnavailableObject(groups[0], func(context.Context) {})
+	object.SHA256 = make([]byte, 32)
+	files := []client.ImportFile{makeImportFile(groups[0], "unchecked", "A"), object, makeImportFile(groups[1], "checked", "B"), {Group: groups[1], Path: "/absent"}}
+	results, err := f.client.Import(f.ctx, files, client.ImportOptions{FailedCheckScope: client.BlockImport})
+	require.Error(t, err)
+	require.Nil(t, results[0].Digest)
+	require.NotNil(t, results[2].Digest)
 }
 
 func testCloseEndsImport(t *testing.T, f *fixture) {
