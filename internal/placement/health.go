@@ -10,7 +10,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/health"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -106,7 +105,7 @@ func (l *leader) checkSafeToStop(ctx context.Context, request *api.CheckSafeToSt
 		stoppedID, err = c.FindStore(request.Address)
 		isUnknown = c.IsLivenessUnknown(stoppedID)
 		for groupID, config := range c.ListConfigs() {
-			if catalog.FindMember(config, stoppedID) == nil {
+			if config.FindStore(stoppedID) == nil {
 				continue
 			}
 			query.groupIDs = append(query.groupIDs, groupID)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/replica"
 )
@@ -79,7 +78,7 @@ func (t *replicaTracker) scan(status *api.NodeStatus, replicas []*pb.ReplicaSumm
 		}
 		rate := max(0, float64(totalCostBytes)-float64(tracked.totalCostBytes)) / elapsedSeconds
 		// A new replica's totals jump by the group's whole history.
-		if tracked.state.configIndex == replica.Group.GetIndex() && !catalog.FindMember(replica.Group, status.StoreId).GetLearner() {
+		if tracked.state.configIndex == replica.Group.GetIndex() && !replica.Group.FindStore(status.StoreId).GetLearner() {
 			tracked.load += weight * (rate - tracked.load)
 		}
 		isLeader := replica.LeaderStoreId == status.StoreId

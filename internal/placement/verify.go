@@ -203,7 +203,7 @@ func (v *verification) listReplicas(ctx context.Context) {
 
 // isMember reports whether the replica on storeID belongs to the configuration.
 func (g *groupCheck) isMember(storeID uint64) bool {
-	member, replica := catalog.FindMember(g.config, storeID), g.replicas[storeID]
+	member, replica := g.config.FindStore(storeID), g.replicas[storeID]
 	return member != nil && replica != nil && member.ReplicaId == replica.ReplicaId
 }
 

@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"slices"
-
 	"github.com/milvale/sidelog/internal/pb"
 )
 
@@ -19,19 +17,9 @@ func NewDescriptor(groupID uint64, name string, storeIDs []uint64) *pb.Descripto
 	return config
 }
 
-// FindMember returns the member of config on storeID, or nil.
-func FindMember(config *pb.Descriptor, storeID uint64) *pb.Member {
-	for _, member := range config.GetMembers() {
-		if member.StoreId == storeID {
-			return member
-		}
-	}
-	return nil
-}
-
 // IsVoter reports whether storeID holds a voter of config.
 func IsVoter(config *pb.Descriptor, storeID uint64) bool {
-	member := FindMember(config, storeID)
+	member := config.FindStore(storeID)
 	return member != nil && !member.Learner
 }
 
@@ -50,6 +38,5 @@ func ListVoters(config *pb.Descriptor) []uint64 {
 // Replica IDs are never reused, so a true result holds for every later
 // configuration too.
 func IsRemoved(config *pb.Descriptor, replicaID uint64) bool {
-	return replicaID < config.NextReplicaId &&
-		!slices.ContainsFunc(config.Members, func(member *pb.Member) bool { return member.ReplicaId == replicaID })
+	return replicaID < config.NextReplicaId && config.FindReplica(replicaID) == nil
 }

@@ -23,7 +23,7 @@ func (b *blockedLearners) observeLeader(leader *pb.ReplicaSummary, now time.Time
 	var storeIDs []uint64
 	for _, entry := range leader.Problems {
 		isBlocked := entry.Problem == pb.Problem_PROBLEM_UNREACHABLE || entry.Problem == pb.Problem_PROBLEM_DISK_STALLED || entry.Problem == pb.Problem_PROBLEM_DISK_FULL
-		if isBlocked && catalog.FindMember(leader.Group, entry.StoreId).GetLearner() {
+		if isBlocked && leader.Group.FindStore(entry.StoreId).GetLearner() {
 			storeIDs = append(storeIDs, entry.StoreId)
 		}
 	}
@@ -36,7 +36,7 @@ func (b *blockedLearners) observeLeader(leader *pb.ReplicaSummary, now time.Time
 func (c *Controller) isBlockedLearner(g *group, s *store) bool {
 	blocked := &g.observed.blocked
 	if !slices.Contains(blocked.storeIDs, s.record.Id) || !hasLasted(blocked.startTime, copyTargetTimeout, c.now) ||
-		!c.isLive(g.observed.leader) || !catalog.FindMember(g.config, s.record.Id).GetLearner() {
+		!c.isLive(g.observed.leader) || !g.config.FindStore(s.record.Id).GetLearner() {
 		return false
 	}
 	stayingIDs := slices.DeleteFunc(catalog.ListVoters(g.config), func(storeID uint64) bool {
@@ -80,7 +80,7 @@ func (c *Controller) hasIntactVoter(g *group) bool {
 // countBlockedMoves returns how many of the unfinished moves from donor may never free its space.
 func (c *Controller) countBlockedMoves(donor *store) (count int) {
 	for _, g := range c.sweepOrder {
-		if g.isOnTarget || catalog.FindMember(g.config, donor.record.Id) == nil || slices.Contains(g.target, donor.record.Id) {
+		if g.isOnTarget || g.config.FindStore(donor.record.Id) == nil || slices.Contains(g.target, donor.record.Id) {
 			continue
 		}
 		hasBlockedLearner := len(g.observed.blocked.storeIDs) > 0 && hasLasted(g.observed.blocked.startTime, copyTargetTimeout, c.now)

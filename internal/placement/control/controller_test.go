@@ -150,7 +150,7 @@ func TestCopiesAreLimitedByBytes(t *testing.T) {
 		s.step()
 		var learnerBytes uint64
 		for _, group := range s.groups {
-			if catalog.FindMember(group.config, successor.status.StoreId).GetLearner() {
+			if group.config.FindStore(successor.status.StoreId).GetLearner() {
 				learnerBytes += group.sizeBytes
 			}
 		}

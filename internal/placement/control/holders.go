@@ -11,7 +11,7 @@ import (
 
 // observeHolder notes that storeID has a replica of the group.
 func (g *group) observeHolder(storeID uint64) {
-	if g.dropUnlistedHolder(storeID); catalog.FindMember(g.config, storeID) == nil {
+	if g.dropUnlistedHolder(storeID); g.config.FindStore(storeID) == nil {
 		g.unlistedHolderIDs = append(g.unlistedHolderIDs, storeID)
 	}
 }

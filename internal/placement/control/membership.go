@@ -49,7 +49,7 @@ func (c *Controller) repairTarget(g *group) {
 			target = c.allocator.ReplaceExcluding(g.target, s.record.Id, isTooSmall)
 		}
 		// A learner that refuses the payloads would leave the group without its full number of voters for good.
-		if target == nil && s.lacksPayloadSpace() && catalog.FindMember(g.config, s.record.Id).GetLearner() && c.countLive(catalog.ListVoters(g.config)) < len(g.target) {
+		if target == nil && s.lacksPayloadSpace() && g.config.FindStore(s.record.Id).GetLearner() && c.countLive(catalog.ListVoters(g.config)) < len(g.target) {
 			target = c.allocator.ReplaceExcluding(g.target, s.record.Id, func(storeID uint64) bool { return c.stores[storeID].lacksPayloadSpace() || isTooSmall(storeID) })
 		}
 		if target != nil {
@@ -75,7 +75,7 @@ func (c *Controller) needsReplacement(g *group, s *store) bool {
 		return true
 	case s.live:
 		return !hasVoter && (!s.isAvailable() || s.lacksPayloadSpace() || c.hasOutgrownTarget(g, s) ||
-			(!s.isPreferred() && catalog.FindMember(g.config, s.record.Id) == nil))
+			(!s.isPreferred() && g.config.FindStore(s.record.Id) == nil))
 	case hasVoter:
 		return c.isDead(s) || (c.now.Sub(s.lastReport) >= blockingVoterTimeout && !c.IsLivenessUnknown(s.record.Id) && g.lacksPayloadQuorum())
 	default:
@@ -204,7 +204,7 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 		}
 	}
 	for _, storeID := range g.target {
-		if catalog.FindMember(g.config, storeID) == nil && c.isLive(storeID) && !c.defersDamagedStore(g, storeID) && c.canStartCopy(g, c.stores[storeID]) {
+		if g.config.FindStore(storeID) == nil && c.isLive(storeID) && !c.defersDamagedStore(g, storeID) && c.canStartCopy(g, c.stores[storeID]) {
 			if g.reserveCopy(c.stores[storeID]) {
 				return buildChange(pb.MembershipChange_KIND_ADD_LEARNER, storeID)
 			}

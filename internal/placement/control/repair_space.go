@@ -57,7 +57,7 @@ func (c *Controller) canStartCopy(g *group, s *store) bool {
 // hasOutgrownTarget reports whether the copy of g to s has not started, and would not fit even by itself.
 // It waits for the report after a finished copy, most of which the previous report may have included already.
 func (c *Controller) hasOutgrownTarget(g *group, s *store) bool {
-	return catalog.FindMember(g.config, s.record.Id) == nil && g.copyTarget != s && s.unreportedBytes == 0 && !c.canCopy(g, s, 0) && !c.ignoresSpace(g, s.record.Id)
+	return g.config.FindStore(s.record.Id) == nil && g.copyTarget != s && s.unreportedBytes == 0 && !c.canCopy(g, s, 0) && !c.ignoresSpace(g, s.record.Id)
 }
 
 // listCopyTargets returns the stores of the target that have no voter yet.

@@ -218,7 +218,7 @@ func (s *simulation) createReplica(node *simulatedNode, config *pb.Descriptor) {
 		s.groups[config.GroupId] = &simulatedGroup{config: config}
 	}
 	if node.replicas[config.GroupId] == nil && node.tombstones[config.GroupId] == 0 {
-		node.replicas[config.GroupId] = &pb.ReplicaSummary{Group: config, ReplicaId: catalog.FindMember(config, node.status.StoreId).ReplicaId}
+		node.replicas[config.GroupId] = &pb.ReplicaSummary{Group: config, ReplicaId: config.FindStore(node.status.StoreId).ReplicaId}
 		node.changed[config.GroupId] = true
 	}
 }
@@ -234,7 +234,7 @@ func (s *simulation) runAction(node *simulatedNode, action *metapb.Action) *meta
 		s.createReplica(node, action.Config)
 		return result
 	case action.Kind == metapb.Action_KIND_REMOVE:
-		member := catalog.FindMember(group.config, node.status.StoreId)
+		member := group.config.FindStore(node.status.StoreId)
 		if !group.deleted && member != nil && member.ReplicaId <= action.ReplicaId {
 			s.t.Fatalf("%v destroys a member of %v", action, group.config)
 		}
@@ -265,7 +265,7 @@ func (s *simulation) runAction(node *simulatedNode, action *metapb.Action) *meta
 
 func (s *simulation) changeMembership(group *simulatedGroup, change *pb.MembershipChange) *api.Error {
 	config := group.config.CloneVT()
-	member := catalog.FindMember(config, change.StoreId)
+	member := config.FindStore(change.StoreId)
 	if (member == nil) != (change.Kind == pb.MembershipChange_KIND_ADD_LEARNER) {
 		s.t.Fatalf("%v does not fit %v", change, config)
 	}
@@ -279,7 +279,7 @@ func (s *simulation) changeMembership(group *simulatedGroup, change *pb.Membersh
 		if !learner.isUp || lacksSpace || group.isCopyStuck || s.random.IntN(2) == 0 {
 			return api.Refusedf(api.Code_CODE_CONFLICT, "not caught up")
 		}
-		if replaced := catalog.FindMember(config, change.ReplacedStoreId); replaced != nil && !s.nodesByID[replaced.StoreId].isUp && config.CountVoters()%2 == 1 {
+		if replaced := config.FindStore(change.ReplacedStoreId); replaced != nil && !s.nodesByID[replaced.StoreId].isUp && config.CountVoters()%2 == 1 {
 			replaced.Learner, config.DemotedStoreId, member.Learner = true, replaced.StoreId, s.stopsAfterDemotion
 		} else {
 			member.Learner = false
@@ -293,7 +293,7 @@ func (s *simulation) changeMembership(group *simulatedGroup, change *pb.Membersh
 			return api.Refusedf(api.Code_CODE_UNAVAILABLE, "no quorum afterwards")
 		}
 	}
-	if !catalog.FindMember(config, config.DemotedStoreId).GetLearner() {
+	if !config.FindStore(config.DemotedStoreId).GetLearner() {
 		config.DemotedStoreId = 0
 	}
 	config.Index++
