@@ -1,5 +1,10 @@
 package api
 
+import (
+	"slices"
+	"time"
+)
+
 // Label names the group's worst condition.
 func (h *GroupHealth) Label() string {
 	switch {
@@ -41,3 +46,23 @@ func (x *NodeStatus) ClearMeasurements() {
 
 // HasMeasurements reports whether the node's sizes and space are known and current.
 func (x *NodeStatus) HasMeasurements() bool { return x.GetLive() && x.GetSpace() != "" }
+
+// MaxClockSkew is the skew, in either direction, above which a node's clock is reported as wrong.
+const MaxClockSkew = 5 * time.Second
+
+// GetClockSkew returns clock_skew_ms as a duration.
+func (s *NodeStatus) GetClockSkew() time.Duration {
+	return time.Duration(s.GetClockSkewMs()) * time.Millisecond
+}
+
+// HasWrongClock reports whether the skew exceeds MaxClockSkew.
+func (s *NodeStatus) HasWrongClock() bool { return s.GetClockSkew().Abs() > MaxClockSkew }
+
+// SpaceLargeImportsRefused is the NodeStatus.Space of a node that accepts imports, but has
+// recently refused a payload for which it still has no room.
+const SpaceLargeImportsRefused = "large-imports-refused"
+
+// IsReplicaMoved reports whether the route has a voter on toAddress and none on fromAddress.
+func (r *Route) IsReplicaMoved(fromAddress, toAddress string) bool {
+	return slices.Contains(r.GetReplicas(), toAddress) && !slices.Contains(r.GetReplicas(), fromAddress)
+}

@@ -114,3 +114,29 @@ func changeCatalog[Request, Response any](ctx context.Context, c *Client,
 func wasRemovedByEarlierAttempt(err error, notFound api.Code) bool {
 	return api.GetCode(err) == notFound && hasUnknownOutcome(err)
 }
+
+// RevokeCertificate makes every node refuse a certificate for good. It returns
+// the whole list once every live node enforces it.
+func (c *Client) RevokeCertificate(ctx context.Context, certificate *api.RevokedCertificate) (*api.RevokedCertificates, error) {
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.RevokeCertificate, certificate)
+}
+
+// ListRevokedCertificates returns the cluster's revocation list.
+func (c *Client) ListRevokedCertificates(ctx context.Context) (*api.RevokedCertificates, error) {
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.ListRevokedCertificates, &api.ListRevokedCertificatesRequest{})
+}
+
+// MoveLeader makes the group's voter on the node at toAddress its leader.
+// Balancing then leaves the group alone for an hour.
+func (g *Group) MoveLeader(ctx context.Context, toAddress string) (*api.Route, error) {
+	return changeCatalog(ctx, g.client, api.ClusterClient.MoveLeader,
+		&api.MoveLeaderRequest{Group: g.name, GroupId: g.id, ToAddress: toAddress})
+}
+
+// MoveReplica moves the group's replica from one node to another. A copy that takes more than a few
+// seconds continues in the background: repeat the call until the route's IsReplicaMoved is true.
+// Balancing leaves the group alone for an hour.
+func (g *Group) MoveReplica(ctx context.Context, fromAddress, toAddress string) (*api.Route, error) {
+	return changeCatalog(ctx, g.client, api.ClusterClient.MoveReplica,
+		&api.MoveReplicaRequest{Group: g.name, GroupId: g.id, FromAddress: fromAddress, ToAddress: toAddress})
+}

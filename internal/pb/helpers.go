@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -98,4 +99,22 @@ func (d *Descriptor) Validate() error {
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid descriptor {%.500v}: expected a group_id, an index, a voter and distinct members", d)
 	}
 	return nil
+}
+
+// MaxReplicaLag is how long a healthy replica may take to store an entry that its leader has (I12).
+const MaxReplicaLag = 5 * time.Second
+
+// DefaultRetentionLease is how long a node applies the cluster's default retention after it
+// has asked for it. The meta leader waits longer before it acknowledges a new default without that node.
+const DefaultRetentionLease = 3 * time.Second
+
+// CheckDeletionVersion refuses a deletion that began at a catalog version below minVersion. Version 0 passes.
+func CheckDeletionVersion(groupName string, version, minVersion uint64) *api.Error {
+	if version == 0 || version >= minVersion {
+		return nil
+	}
+	failure := api.Refusedf(api.Code_CODE_CONFLICT,
+		"the deletion of group %q began at catalog version %d, and a creation superseded it at version %d: repeat the deletion if needed", groupName, version, minVersion)
+	failure.Superseded = true
+	return failure
 }

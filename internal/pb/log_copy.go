@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
+
+	"github.com/milvale/sidelog/api"
 )
 
 // CompareLast orders copies as a Raft election orders logs.
@@ -119,4 +122,22 @@ func (p *CopyPage) reserveRoom(number uint64, sizeBytes int) bool {
 // intact configuration. Its index is 0, so any other configuration replaces it.
 func NewUnnamedDescriptor(groupID, storeID uint64) *Descriptor {
 	return &Descriptor{GroupId: groupID, Name: fmt.Sprintf("unnamed-%d", groupID), Members: []*Member{{StoreId: storeID}}}
+}
+
+// maxKeptLogCount bounds GroupState.KeptLogs (I8).
+const maxKeptLogCount = 16
+
+// ListKeptLogs returns the value of api.ListKeysResponse.KeptLogs, which must not be modified.
+func (s *GroupState) ListKeptLogs() []*api.KeptLog {
+	if s.ReplacedGroupId == 0 {
+		return s.KeptLogs
+	}
+	return []*api.KeptLog{{GroupId: s.ReplacedGroupId, BeforeOffset: s.KeptBeforeOffset, LastTerm: s.KeptTerm, CommittedOffset: s.KeptCommittedOffset}}
+}
+
+// AddKeptLog records a recovery.
+func (s *GroupState) AddKeptLog(kept *api.KeptLog) {
+	logs := append(slices.Clone(s.ListKeptLogs()), kept)
+	s.KeptLogs = logs[max(0, len(logs)-maxKeptLogCount):]
+	s.ReplacedGroupId, s.KeptBeforeOffset, s.KeptTerm, s.KeptCommittedOffset = 0, 0, 0, 0
 }

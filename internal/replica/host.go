@@ -16,6 +16,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/clock"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
@@ -158,3 +159,10 @@ func checkStorage(err error) {
 		panic(StorageError{err})
 	}
 }
+
+type (
+	// Envelope is a message between two replicas of a group.
+	Envelope = raftgroup.Envelope
+	// Decoder decodes the envelopes for Set.Receive.
+	Decoder = raftgroup.Decoder
+)
