@@ -49,3 +49,21 @@ Wrong guesses, which the independent check on real processes found:
 A listed file that cannot be read explains no record. With `--skip-ambiguous`, an equal new file would take that record and be reported as
 saved, so a verdict that rests on a failed file's match is blocked.
 
+## Figures
+
+A quiet machine with 32 cores; 3 nodes, data and sources on tmpfs, so an upper bound. 115,000 files in 2,000 groups that already hold another job: a quarter
+in one group under the one name `part`, every 101st with 1 MiB and the others with 200 bytes, no `sha256`. The resume lists 15,000 more. Seconds of the whole
+command, three alternating runs each.
+
+| Command | a8ff57eb | 7018d71d | Ratio of the medians |
+|---|---|---|---|
+| First check (`--dry-run`) | 9.5, 9.2, 6.7 | 3.4, 3.1, 3.0 | 0.34 |
+| First import | 29.9, 29.9, 29.5 | 24.5, 23.3, 23.0 | 0.78 |
+| Rerun, all duplicates | 6.9, 7.0, 7.4 | 4.5, 4.7, 4.9 | 0.67 |
+| Resume | 10.6, 9.9, 12.1 | 9.0, 8.1, 9.0 | 0.85 |
+| `import-status`, sources visible | 2.4, 2.2, 2.5 | 4.1, 3.9, 4.4 | 1.73 |
+
+The figures cover the leader's changes too. The status is slower by design: it reads all 115,000 sources (1.1 GiB), where a8ff57eb trusted their inodes and times.
+
+A rolling upgrade of 3 nodes of a8ff57eb, with one earlier and two new importers running on the same 8,000 files, of which 4,000 were saved: the new ones
+waited for version 5, all three ended with exit code 0, and they saved 2,392, 1,220 and 388 files, so each once.
