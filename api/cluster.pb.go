@@ -1957,6 +1957,104 @@ func (x *SetNodeStateRequest) GetRemoveZone() bool {
 	return false
 }
 
+type OmitLostNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OmitLostNodeRequest) Reset() {
+	*x = OmitLostNodeRequest{}
+	mi := &file_api_cluster_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OmitLostNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OmitLostNodeRequest) ProtoMessage() {}
+
+func (x *OmitLostNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OmitLostNodeRequest.ProtoReflect.Descriptor instead.
+func (*OmitLostNodeRequest) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *OmitLostNodeRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type OmitLostNodeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store that replicas were waiting for. Absent if there was none.
+	Node *NodeStatus `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Another store answers at the address, so the catalog marks the former one as lost by itself.
+	IsReplaced    bool `protobuf:"varint,2,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OmitLostNodeResponse) Reset() {
+	*x = OmitLostNodeResponse{}
+	mi := &file_api_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OmitLostNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OmitLostNodeResponse) ProtoMessage() {}
+
+func (x *OmitLostNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OmitLostNodeResponse.ProtoReflect.Descriptor instead.
+func (*OmitLostNodeResponse) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *OmitLostNodeResponse) GetNode() *NodeStatus {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *OmitLostNodeResponse) GetIsReplaced() bool {
+	if x != nil {
+		return x.IsReplaced
+	}
+	return false
+}
+
 type CheckSafeToStopRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1966,7 +2064,7 @@ type CheckSafeToStopRequest struct {
 
 func (x *CheckSafeToStopRequest) Reset() {
 	*x = CheckSafeToStopRequest{}
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2076,7 @@ func (x *CheckSafeToStopRequest) String() string {
 func (*CheckSafeToStopRequest) ProtoMessage() {}
 
 func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2089,7 @@ func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopRequest.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{23}
+	return file_api_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckSafeToStopRequest) GetAddress() string {
@@ -2011,7 +2109,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2121,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2134,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{24}
+	return file_api_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -2063,7 +2161,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2173,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2186,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{25}
+	return file_api_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *VerifyRequest) GetPrefix() string {
@@ -2124,7 +2222,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2234,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2247,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{26}
+	return file_api_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *VerifyResponse) GetGroupCount() uint64 {
@@ -2266,7 +2364,7 @@ type RecoverGroupRequest struct {
 
 func (x *RecoverGroupRequest) Reset() {
 	*x = RecoverGroupRequest{}
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2376,7 @@ func (x *RecoverGroupRequest) String() string {
 func (*RecoverGroupRequest) ProtoMessage() {}
 
 func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2389,7 @@ func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{27}
+	return file_api_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoverGroupRequest) GetGroup() string {
@@ -2377,7 +2475,7 @@ type RecoverGroupResponse struct {
 
 func (x *RecoverGroupResponse) Reset() {
 	*x = RecoverGroupResponse{}
-	mi := &file_api_cluster_proto_msgTypes[28]
+	mi := &file_api_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2487,7 @@ func (x *RecoverGroupResponse) String() string {
 func (*RecoverGroupResponse) ProtoMessage() {}
 
 func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[28]
+	mi := &file_api_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2500,7 @@ func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{28}
+	return file_api_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoverGroupResponse) GetGroup() string {
@@ -2507,7 +2605,7 @@ type OffsetRange struct {
 
 func (x *OffsetRange) Reset() {
 	*x = OffsetRange{}
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2617,7 @@ func (x *OffsetRange) String() string {
 func (*OffsetRange) ProtoMessage() {}
 
 func (x *OffsetRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2630,7 @@ func (x *OffsetRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetRange.ProtoReflect.Descriptor instead.
 func (*OffsetRange) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{29}
+	return file_api_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OffsetRange) GetFirstOffset() uint64 {
@@ -2559,7 +2657,7 @@ type RecoverMetaRequest struct {
 
 func (x *RecoverMetaRequest) Reset() {
 	*x = RecoverMetaRequest{}
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2669,7 @@ func (x *RecoverMetaRequest) String() string {
 func (*RecoverMetaRequest) ProtoMessage() {}
 
 func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2682,7 @@ func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverMetaRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{30}
+	return file_api_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoverMetaRequest) GetAcceptDataLoss() bool {
@@ -2607,7 +2705,7 @@ type RecoverMetaResponse struct {
 
 func (x *RecoverMetaResponse) Reset() {
 	*x = RecoverMetaResponse{}
-	mi := &file_api_cluster_proto_msgTypes[31]
+	mi := &file_api_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2717,7 @@ func (x *RecoverMetaResponse) String() string {
 func (*RecoverMetaResponse) ProtoMessage() {}
 
 func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[31]
+	mi := &file_api_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2730,7 @@ func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverMetaResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{31}
+	return file_api_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoverMetaResponse) GetGeneration() uint64 {
@@ -2670,7 +2768,7 @@ type RevokedCertificate struct {
 
 func (x *RevokedCertificate) Reset() {
 	*x = RevokedCertificate{}
-	mi := &file_api_cluster_proto_msgTypes[32]
+	mi := &file_api_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2780,7 @@ func (x *RevokedCertificate) String() string {
 func (*RevokedCertificate) ProtoMessage() {}
 
 func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[32]
+	mi := &file_api_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2793,7 @@ func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
 func (*RevokedCertificate) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{32}
+	return file_api_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RevokedCertificate) GetSerial() string {
@@ -2729,7 +2827,7 @@ type RevokedCertificates struct {
 
 func (x *RevokedCertificates) Reset() {
 	*x = RevokedCertificates{}
-	mi := &file_api_cluster_proto_msgTypes[33]
+	mi := &file_api_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2839,7 @@ func (x *RevokedCertificates) String() string {
 func (*RevokedCertificates) ProtoMessage() {}
 
 func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[33]
+	mi := &file_api_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2852,7 @@ func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificates.ProtoReflect.Descriptor instead.
 func (*RevokedCertificates) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{33}
+	return file_api_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RevokedCertificates) GetCertificates() []*RevokedCertificate {
@@ -2774,7 +2872,7 @@ type ListRevokedCertificatesRequest struct {
 
 func (x *ListRevokedCertificatesRequest) Reset() {
 	*x = ListRevokedCertificatesRequest{}
-	mi := &file_api_cluster_proto_msgTypes[34]
+	mi := &file_api_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2786,7 +2884,7 @@ func (x *ListRevokedCertificatesRequest) String() string {
 func (*ListRevokedCertificatesRequest) ProtoMessage() {}
 
 func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[34]
+	mi := &file_api_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2799,7 +2897,7 @@ func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{34}
+	return file_api_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListRevokedCertificatesRequest) GetOmitNames() bool {
@@ -2983,7 +3081,13 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x1f\n" +
 	"\vremove_zone\x18\x03 \x01(\bR\n" +
-	"removeZone\"2\n" +
+	"removeZone\"/\n" +
+	"\x13OmitLostNodeRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"c\n" +
+	"\x14OmitLostNodeResponse\x12*\n" +
+	"\x04node\x18\x01 \x01(\v2\x16.sidelog.v1.NodeStatusR\x04node\x12\x1f\n" +
+	"\vis_replaced\x18\x02 \x01(\bR\n" +
+	"isReplaced\"2\n" +
 	"\x16CheckSafeToStopRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"E\n" +
 	"\x17CheckSafeToStopResponse\x12\x12\n" +
@@ -3060,7 +3164,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x1e\n" +
 	"\x1aNODE_STATE_DECOMMISSIONING\x10\x02\x12\x1d\n" +
 	"\x19NODE_STATE_DECOMMISSIONED\x10\x03\x12\x13\n" +
-	"\x0fNODE_STATE_LOST\x10\x042\xf6\v\n" +
+	"\x0fNODE_STATE_LOST\x10\x042\xc9\f\n" +
 	"\aCluster\x129\n" +
 	"\x04Init\x12\x17.sidelog.v1.InitRequest\x1a\x18.sidelog.v1.InitResponse\x12C\n" +
 	"\fCreateGroups\x12\x1f.sidelog.v1.CreateGroupsRequest\x1a\x12.sidelog.v1.Routes\x12N\n" +
@@ -3077,7 +3181,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\vGetOverview\x12\x1e.sidelog.v1.GetOverviewRequest\x1a\x19.sidelog.v1.ClusterStatus\x12R\n" +
 	"\x10GetGroupOverview\x12#.sidelog.v1.GetGroupOverviewRequest\x1a\x19.sidelog.v1.GroupOverview\x12I\n" +
 	"\rGetNodeStatus\x12 .sidelog.v1.GetNodeStatusRequest\x1a\x16.sidelog.v1.NodeStatus\x12G\n" +
-	"\fSetNodeState\x12\x1f.sidelog.v1.SetNodeStateRequest\x1a\x16.sidelog.v1.NodeStatus\x12Z\n" +
+	"\fSetNodeState\x12\x1f.sidelog.v1.SetNodeStateRequest\x1a\x16.sidelog.v1.NodeStatus\x12Q\n" +
+	"\fOmitLostNode\x12\x1f.sidelog.v1.OmitLostNodeRequest\x1a .sidelog.v1.OmitLostNodeResponse\x12Z\n" +
 	"\x0fCheckSafeToStop\x12\".sidelog.v1.CheckSafeToStopRequest\x1a#.sidelog.v1.CheckSafeToStopResponse\x12?\n" +
 	"\x06Verify\x12\x19.sidelog.v1.VerifyRequest\x1a\x1a.sidelog.v1.VerifyResponse\x12Q\n" +
 	"\fRecoverGroup\x12\x1f.sidelog.v1.RecoverGroupRequest\x1a .sidelog.v1.RecoverGroupResponse\x12N\n" +
@@ -3098,7 +3203,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_cluster_proto_goTypes = []any{
 	(NodeState)(0),                         // 0: sidelog.v1.NodeState
 	(*InitRequest)(nil),                    // 1: sidelog.v1.InitRequest
@@ -3124,85 +3229,90 @@ var file_api_cluster_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),           // 21: sidelog.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),                     // 22: sidelog.v1.NodeStatus
 	(*SetNodeStateRequest)(nil),            // 23: sidelog.v1.SetNodeStateRequest
-	(*CheckSafeToStopRequest)(nil),         // 24: sidelog.v1.CheckSafeToStopRequest
-	(*CheckSafeToStopResponse)(nil),        // 25: sidelog.v1.CheckSafeToStopResponse
-	(*VerifyRequest)(nil),                  // 26: sidelog.v1.VerifyRequest
-	(*VerifyResponse)(nil),                 // 27: sidelog.v1.VerifyResponse
-	(*RecoverGroupRequest)(nil),            // 28: sidelog.v1.RecoverGroupRequest
-	(*RecoverGroupResponse)(nil),           // 29: sidelog.v1.RecoverGroupResponse
-	(*OffsetRange)(nil),                    // 30: sidelog.v1.OffsetRange
-	(*RecoverMetaRequest)(nil),             // 31: sidelog.v1.RecoverMetaRequest
-	(*RecoverMetaResponse)(nil),            // 32: sidelog.v1.RecoverMetaResponse
-	(*RevokedCertificate)(nil),             // 33: sidelog.v1.RevokedCertificate
-	(*RevokedCertificates)(nil),            // 34: sidelog.v1.RevokedCertificates
-	(*ListRevokedCertificatesRequest)(nil), // 35: sidelog.v1.ListRevokedCertificatesRequest
-	(*Error)(nil),                          // 36: sidelog.v1.Error
-	(*Retention)(nil),                      // 37: sidelog.v1.Retention
-	(*Overview)(nil),                       // 38: sidelog.v1.Overview
-	(*GroupOverview)(nil),                  // 39: sidelog.v1.GroupOverview
+	(*OmitLostNodeRequest)(nil),            // 24: sidelog.v1.OmitLostNodeRequest
+	(*OmitLostNodeResponse)(nil),           // 25: sidelog.v1.OmitLostNodeResponse
+	(*CheckSafeToStopRequest)(nil),         // 26: sidelog.v1.CheckSafeToStopRequest
+	(*CheckSafeToStopResponse)(nil),        // 27: sidelog.v1.CheckSafeToStopResponse
+	(*VerifyRequest)(nil),                  // 28: sidelog.v1.VerifyRequest
+	(*VerifyResponse)(nil),                 // 29: sidelog.v1.VerifyResponse
+	(*RecoverGroupRequest)(nil),            // 30: sidelog.v1.RecoverGroupRequest
+	(*RecoverGroupResponse)(nil),           // 31: sidelog.v1.RecoverGroupResponse
+	(*OffsetRange)(nil),                    // 32: sidelog.v1.OffsetRange
+	(*RecoverMetaRequest)(nil),             // 33: sidelog.v1.RecoverMetaRequest
+	(*RecoverMetaResponse)(nil),            // 34: sidelog.v1.RecoverMetaResponse
+	(*RevokedCertificate)(nil),             // 35: sidelog.v1.RevokedCertificate
+	(*RevokedCertificates)(nil),            // 36: sidelog.v1.RevokedCertificates
+	(*ListRevokedCertificatesRequest)(nil), // 37: sidelog.v1.ListRevokedCertificatesRequest
+	(*Error)(nil),                          // 38: sidelog.v1.Error
+	(*Retention)(nil),                      // 39: sidelog.v1.Retention
+	(*Overview)(nil),                       // 40: sidelog.v1.Overview
+	(*GroupOverview)(nil),                  // 41: sidelog.v1.GroupOverview
 }
 var file_api_cluster_proto_depIdxs = []int32{
-	36, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
+	38, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
 	3,  // 1: sidelog.v1.Routes.routes:type_name -> sidelog.v1.Route
 	14, // 2: sidelog.v1.GroupIDHistory.ranges:type_name -> sidelog.v1.GroupIDRange
 	22, // 3: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
-	37, // 4: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
+	39, // 4: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
 	19, // 5: sidelog.v1.ClusterStatus.unhealthy_groups:type_name -> sidelog.v1.GroupHealth
 	19, // 6: sidelog.v1.ClusterStatus.meta_group:type_name -> sidelog.v1.GroupHealth
 	20, // 7: sidelog.v1.ClusterStatus.verification:type_name -> sidelog.v1.VerificationStatus
 	15, // 8: sidelog.v1.ClusterStatus.group_id_history:type_name -> sidelog.v1.GroupIDHistory
-	38, // 9: sidelog.v1.ClusterStatus.overview:type_name -> sidelog.v1.Overview
-	27, // 10: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
+	40, // 9: sidelog.v1.ClusterStatus.overview:type_name -> sidelog.v1.Overview
+	29, // 10: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
 	0,  // 11: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
 	0,  // 12: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
-	30, // 13: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
-	30, // 14: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
-	33, // 15: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
-	1,  // 16: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
-	5,  // 17: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
-	6,  // 18: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
-	8,  // 19: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
-	9,  // 20: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
-	10, // 21: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
-	11, // 22: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
-	12, // 23: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
-	37, // 24: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
-	13, // 25: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
-	16, // 26: sidelog.v1.Cluster.GetOverview:input_type -> sidelog.v1.GetOverviewRequest
-	17, // 27: sidelog.v1.Cluster.GetGroupOverview:input_type -> sidelog.v1.GetGroupOverviewRequest
-	21, // 28: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
-	23, // 29: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
-	24, // 30: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
-	26, // 31: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
-	28, // 32: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
-	31, // 33: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
-	33, // 34: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
-	35, // 35: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
-	2,  // 36: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 37: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 38: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 39: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 40: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	3,  // 41: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	3,  // 42: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
-	3,  // 43: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
-	37, // 44: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	18, // 45: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	18, // 46: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
-	39, // 47: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
-	22, // 48: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	22, // 49: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	25, // 50: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	27, // 51: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	29, // 52: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
-	32, // 53: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
-	34, // 54: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
-	34, // 55: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
-	36, // [36:56] is the sub-list for method output_type
-	16, // [16:36] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	22, // 13: sidelog.v1.OmitLostNodeResponse.node:type_name -> sidelog.v1.NodeStatus
+	32, // 14: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
+	32, // 15: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
+	35, // 16: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
+	1,  // 17: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
+	5,  // 18: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
+	6,  // 19: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
+	8,  // 20: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
+	9,  // 21: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
+	10, // 22: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
+	11, // 23: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
+	12, // 24: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
+	39, // 25: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
+	13, // 26: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
+	16, // 27: sidelog.v1.Cluster.GetOverview:input_type -> sidelog.v1.GetOverviewRequest
+	17, // 28: sidelog.v1.Cluster.GetGroupOverview:input_type -> sidelog.v1.GetGroupOverviewRequest
+	21, // 29: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
+	23, // 30: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
+	24, // 31: sidelog.v1.Cluster.OmitLostNode:input_type -> sidelog.v1.OmitLostNodeRequest
+	26, // 32: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
+	28, // 33: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
+	30, // 34: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
+	33, // 35: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
+	35, // 36: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
+	37, // 37: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
+	2,  // 38: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 39: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 40: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 41: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 42: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	3,  // 43: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	3,  // 44: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
+	3,  // 45: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
+	39, // 46: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	18, // 47: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	18, // 48: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
+	41, // 49: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
+	22, // 50: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	22, // 51: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	25, // 52: sidelog.v1.Cluster.OmitLostNode:output_type -> sidelog.v1.OmitLostNodeResponse
+	27, // 53: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	29, // 54: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	31, // 55: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	34, // 56: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	36, // 57: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
+	36, // 58: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
+	38, // [38:59] is the sub-list for method output_type
+	17, // [17:38] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -3214,14 +3324,14 @@ func file_api_cluster_proto_init() {
 	file_api_log_proto_init()
 	file_api_overview_proto_init()
 	file_api_cluster_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_cluster_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,6 +33,7 @@ const (
 	Cluster_GetGroupOverview_FullMethodName        = "/sidelog.v1.Cluster/GetGroupOverview"
 	Cluster_GetNodeStatus_FullMethodName           = "/sidelog.v1.Cluster/GetNodeStatus"
 	Cluster_SetNodeState_FullMethodName            = "/sidelog.v1.Cluster/SetNodeState"
+	Cluster_OmitLostNode_FullMethodName            = "/sidelog.v1.Cluster/OmitLostNode"
 	Cluster_CheckSafeToStop_FullMethodName         = "/sidelog.v1.Cluster/CheckSafeToStop"
 	Cluster_Verify_FullMethodName                  = "/sidelog.v1.Cluster/Verify"
 	Cluster_RecoverGroup_FullMethodName            = "/sidelog.v1.Cluster/RecoverGroup"
@@ -72,6 +73,10 @@ type ClusterClient interface {
 	// GetNodeStatus describes the addressed node. It needs no quorum.
 	GetNodeStatus(ctx context.Context, in *GetNodeStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	SetNodeState(ctx context.Context, in *SetNodeStateRequest, opts ...grpc.CallOption) (*NodeStatus, error)
+	// OmitLostNode ends the waits of rebooted replicas for a node that will not return. It needs no
+	// quorum, and reaches only the running nodes. Follow it with SetNodeState and NODE_STATE_LOST.
+	// It fails with CODE_CONFLICT if a node reaches the awaited one.
+	OmitLostNode(ctx context.Context, in *OmitLostNodeRequest, opts ...grpc.CallOption) (*OmitLostNodeResponse, error)
 	CheckSafeToStop(ctx context.Context, in *CheckSafeToStopRequest, opts ...grpc.CallOption) (*CheckSafeToStopResponse, error)
 	// Verify makes every replica recount, check its files and compare its log
 	// with its peers.
@@ -237,6 +242,16 @@ func (c *clusterClient) SetNodeState(ctx context.Context, in *SetNodeStateReques
 	return out, nil
 }
 
+func (c *clusterClient) OmitLostNode(ctx context.Context, in *OmitLostNodeRequest, opts ...grpc.CallOption) (*OmitLostNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OmitLostNodeResponse)
+	err := c.cc.Invoke(ctx, Cluster_OmitLostNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) CheckSafeToStop(ctx context.Context, in *CheckSafeToStopRequest, opts ...grpc.CallOption) (*CheckSafeToStopResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CheckSafeToStopResponse)
@@ -328,6 +343,10 @@ type ClusterServer interface {
 	// GetNodeStatus describes the addressed node. It needs no quorum.
 	GetNodeStatus(context.Context, *GetNodeStatusRequest) (*NodeStatus, error)
 	SetNodeState(context.Context, *SetNodeStateRequest) (*NodeStatus, error)
+	// OmitLostNode ends the waits of rebooted replicas for a node that will not return. It needs no
+	// quorum, and reaches only the running nodes. Follow it with SetNodeState and NODE_STATE_LOST.
+	// It fails with CODE_CONFLICT if a node reaches the awaited one.
+	OmitLostNode(context.Context, *OmitLostNodeRequest) (*OmitLostNodeResponse, error)
 	CheckSafeToStop(context.Context, *CheckSafeToStopRequest) (*CheckSafeToStopResponse, error)
 	// Verify makes every replica recount, check its files and compare its log
 	// with its peers.
@@ -394,6 +413,9 @@ func (UnimplementedClusterServer) GetNodeStatus(context.Context, *GetNodeStatusR
 }
 func (UnimplementedClusterServer) SetNodeState(context.Context, *SetNodeStateRequest) (*NodeStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetNodeState not implemented")
+}
+func (UnimplementedClusterServer) OmitLostNode(context.Context, *OmitLostNodeRequest) (*OmitLostNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method OmitLostNode not implemented")
 }
 func (UnimplementedClusterServer) CheckSafeToStop(context.Context, *CheckSafeToStopRequest) (*CheckSafeToStopResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckSafeToStop not implemented")
@@ -686,6 +708,24 @@ func _Cluster_SetNodeState_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_OmitLostNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OmitLostNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).OmitLostNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_OmitLostNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).OmitLostNode(ctx, req.(*OmitLostNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_CheckSafeToStop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CheckSafeToStopRequest)
 	if err := dec(in); err != nil {
@@ -856,6 +896,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetNodeState",
 			Handler:    _Cluster_SetNodeState_Handler,
+		},
+		{
+			MethodName: "OmitLostNode",
+			Handler:    _Cluster_OmitLostNode_Handler,
 		},
 		{
 			MethodName: "CheckSafeToStop",

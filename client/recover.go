@@ -25,3 +25,9 @@ func (c *Client) RecoverGroup(ctx context.Context, request *api.RecoverGroupRequ
 func (c *Client) RecoverMeta(ctx context.Context, request *api.RecoverMetaRequest) (*api.RecoverMetaResponse, error) {
 	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.RecoverMeta, request)
 }
+
+// OmitLostNode ends the waits of rebooted replicas for the node at address, which will not
+// return. It needs no meta group. Follow it with SetNodeState and NODE_STATE_LOST.
+func (c *Client) OmitLostNode(ctx context.Context, address string) (*api.OmitLostNodeResponse, error) {
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.OmitLostNode, &api.OmitLostNodeRequest{Address: address})
+}

@@ -19,10 +19,9 @@ func newNodeCommand(options *globalOptions) *cobra.Command {
 		newNodeListCommand(options),
 		newNodeStatusCommand(options),
 		newNodeDrainCommand(options),
-		newNodeStateCommand(options, "undrain", api.NodeState_NODE_STATE_ACTIVE, "Let a drained node lead groups again"),
+		newNodeUndrainCommand(options),
 		newNodeDecommissionCommand(options),
-		newNodeStateCommand(options, "mark-lost", api.NodeState_NODE_STATE_LOST,
-			"Declare that a dead node will not return, so that its replicas are replaced at once and its groups can be recovered"),
+		newNodeMarkLostCommand(options),
 		newSafeToStopCommand(options),
 	)
 }
@@ -122,18 +121,52 @@ func newNodeDrainCommand(options *globalOptions) *cobra.Command {
 	}
 }
 
-// newNodeStateCommand returns a command that sets a node's state, and waits for nothing.
-func newNodeStateCommand(options *globalOptions, name string, state api.NodeState, short string) *cobra.Command {
+func newNodeUndrainCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
-		Use:   name + " ADDRESS",
-		Short: short,
+		Use:   "undrain ADDRESS",
+		Short: "Let a drained node lead groups again",
 		Args:  requireArgs(1, 1),
 		RunE: options.withClient(func(ctx context.Context, s *session, args []string) error {
-			status, err := s.client.SetNodeState(ctx, args[0], state)
+			status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_ACTIVE)
 			if err != nil {
 				return err
 			}
 			return s.printTable(status, buildNodeRows(status))
+		}),
+	}
+}
+
+func newNodeMarkLostCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "mark-lost ADDRESS...",
+		Short: "Declare that dead nodes will not return, so that no rebooted node waits for them, their replicas are replaced at once, and their groups can be recovered",
+		Args:  requireArgs(1, math.MaxInt),
+		RunE: options.withClient(func(ctx context.Context, s *session, addresses []string) error {
+			// The meta group may wait for all of them, so the catalog comes last. Earlier releases lack the first call.
+			omissions := map[string]*api.OmitLostNodeResponse{}
+			for _, address := range addresses {
+				response, err := s.client.OmitLostNode(ctx, address)
+				if err != nil && api.GetCode(err) != api.Code_CODE_UPGRADE_REQUIRED {
+					return err
+				}
+				omissions[address] = response
+				s.watchdog.reportProgress()
+			}
+			for _, address := range addresses {
+				status, err := s.client.SetNodeState(ctx, address, api.NodeState_NODE_STATE_LOST)
+				switch omission := omissions[address]; {
+				case err != nil && omission.GetNode() == nil:
+					return err
+				case api.GetCode(err) == api.Code_CODE_CONFLICT && omission.GetIsReplaced():
+					status = omission.Node // The refusal concerns the new store.
+				case err != nil:
+					return fmt.Errorf("the running nodes know that %s is lost, but the catalog does not; follow `sidelog status`, and repeat this command: %w", address, err)
+				}
+				if err := s.printTable(status, buildNodeRows(status)); err != nil {
+					return err
+				}
+			}
+			return nil
 		}),
 	}
 }

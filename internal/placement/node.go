@@ -28,6 +28,8 @@ type Node interface {
 	GetListedGeneration() uint64
 	SetListedGeneration(generation uint64) error
 	RecordUnusedGroupIDs(firstID, endID uint64)
+	OmitLostStores(ctx context.Context, storeIDs []uint64) error
+	IsStoreAwaited(storeID uint64) bool
 	SetAddresses(addresses map[uint64]string) error
 	ListAddresses() map[uint64]string
 	IsPeerLive(storeID uint64) bool

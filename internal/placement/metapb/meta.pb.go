@@ -98,7 +98,7 @@ func (x Action_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Action_Kind.Descriptor instead.
 func (Action_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Store is the catalog's record of one node.
@@ -749,6 +749,120 @@ func (x *Recipient) GetStoreId() uint64 {
 	return 0
 }
 
+type OmitLostStoresRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	StoreIds  []uint64               `protobuf:"fixed64,2,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	// Only asks for the response, which is otherwise empty.
+	IsCheck       bool `protobuf:"varint,3,opt,name=is_check,json=isCheck,proto3" json:"is_check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OmitLostStoresRequest) Reset() {
+	*x = OmitLostStoresRequest{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OmitLostStoresRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OmitLostStoresRequest) ProtoMessage() {}
+
+func (x *OmitLostStoresRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OmitLostStoresRequest.ProtoReflect.Descriptor instead.
+func (*OmitLostStoresRequest) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OmitLostStoresRequest) GetRecipient() *Recipient {
+	if x != nil {
+		return x.Recipient
+	}
+	return nil
+}
+
+func (x *OmitLostStoresRequest) GetStoreIds() []uint64 {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
+}
+
+func (x *OmitLostStoresRequest) GetIsCheck() bool {
+	if x != nil {
+		return x.IsCheck
+	}
+	return false
+}
+
+type OmitLostStoresResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request's stores that the node's replicas wait for, and those that answer its probe.
+	AwaitedStoreIds   []uint64 `protobuf:"fixed64,1,rep,packed,name=awaited_store_ids,json=awaitedStoreIds,proto3" json:"awaited_store_ids,omitempty"`
+	ReachableStoreIds []uint64 `protobuf:"fixed64,2,rep,packed,name=reachable_store_ids,json=reachableStoreIds,proto3" json:"reachable_store_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *OmitLostStoresResponse) Reset() {
+	*x = OmitLostStoresResponse{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OmitLostStoresResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OmitLostStoresResponse) ProtoMessage() {}
+
+func (x *OmitLostStoresResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OmitLostStoresResponse.ProtoReflect.Descriptor instead.
+func (*OmitLostStoresResponse) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *OmitLostStoresResponse) GetAwaitedStoreIds() []uint64 {
+	if x != nil {
+		return x.AwaitedStoreIds
+	}
+	return nil
+}
+
+func (x *OmitLostStoresResponse) GetReachableStoreIds() []uint64 {
+	if x != nil {
+		return x.ReachableStoreIds
+	}
+	return nil
+}
+
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If nonzero, reserves the node for an init or a meta recovery that this store coordinates.
@@ -770,7 +884,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[7]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +896,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[7]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +909,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{7}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProbeRequest) GetReserveForStoreId() uint64 {
@@ -887,7 +1001,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[8]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +1013,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[8]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +1026,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{8}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Identity) GetClusterId() uint64 {
@@ -1047,7 +1161,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[9]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1173,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[9]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1186,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{9}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaReport) GetReplica() *pb.ReplicaSummary {
@@ -1128,7 +1242,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[10]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1254,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[10]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1267,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{10}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportRequest) GetStatus() *api.NodeStatus {
@@ -1265,7 +1379,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[11]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1391,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[11]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1404,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{11}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Discard) GetStoreId() uint64 {
@@ -1336,13 +1450,15 @@ type ReportResponse struct {
 	UnreadGroupIds []uint64 `protobuf:"varint,40,rep,packed,name=unread_group_ids,json=unreadGroupIds,proto3" json:"unread_group_ids,omitempty"`
 	// A group may lack a voter because the store has not got its replica yet, or has replaced a store that had one.
 	MayLackReplicas bool `protobuf:"varint,41,opt,name=may_lack_replicas,json=mayLackReplicas,proto3" json:"may_lack_replicas,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The stores at the request's awaited addresses that an operator has declared lost.
+	LostStoreIds  []uint64 `protobuf:"fixed64,50,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[12]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1470,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[12]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1483,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{12}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReportResponse) GetSessionExpired() bool {
@@ -1489,6 +1605,13 @@ func (x *ReportResponse) GetMayLackReplicas() bool {
 	return false
 }
 
+func (x *ReportResponse) GetLostStoreIds() []uint64 {
+	if x != nil {
+		return x.LostStoreIds
+	}
+	return nil
+}
+
 // Action is one idempotent operation on one replica.
 type Action struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1509,7 +1632,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[13]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1644,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[13]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1657,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{13}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Action) GetKind() Action_Kind {
@@ -1613,7 +1736,7 @@ type ActionResult struct {
 
 func (x *ActionResult) Reset() {
 	*x = ActionResult{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[14]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1748,7 @@ func (x *ActionResult) String() string {
 func (*ActionResult) ProtoMessage() {}
 
 func (x *ActionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[14]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1761,7 @@ func (x *ActionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionResult.ProtoReflect.Descriptor instead.
 func (*ActionResult) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{14}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ActionResult) GetError() *api.Error {
@@ -1677,7 +1800,7 @@ type RunActionsRequest struct {
 
 func (x *RunActionsRequest) Reset() {
 	*x = RunActionsRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[15]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1812,7 @@ func (x *RunActionsRequest) String() string {
 func (*RunActionsRequest) ProtoMessage() {}
 
 func (x *RunActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[15]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1825,7 @@ func (x *RunActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunActionsRequest.ProtoReflect.Descriptor instead.
 func (*RunActionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{15}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RunActionsRequest) GetRecipient() *Recipient {
@@ -1743,7 +1866,7 @@ type RunActionsResponse struct {
 
 func (x *RunActionsResponse) Reset() {
 	*x = RunActionsResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[16]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1878,7 @@ func (x *RunActionsResponse) String() string {
 func (*RunActionsResponse) ProtoMessage() {}
 
 func (x *RunActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[16]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1891,7 @@ func (x *RunActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunActionsResponse.ProtoReflect.Descriptor instead.
 func (*RunActionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{16}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RunActionsResponse) GetResults() []*ActionResult {
@@ -1788,7 +1911,7 @@ type ResolveLocallyRequest struct {
 
 func (x *ResolveLocallyRequest) Reset() {
 	*x = ResolveLocallyRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[17]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1800,7 +1923,7 @@ func (x *ResolveLocallyRequest) String() string {
 func (*ResolveLocallyRequest) ProtoMessage() {}
 
 func (x *ResolveLocallyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[17]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1813,7 +1936,7 @@ func (x *ResolveLocallyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveLocallyRequest.ProtoReflect.Descriptor instead.
 func (*ResolveLocallyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{17}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResolveLocallyRequest) GetClusterId() uint64 {
@@ -1845,7 +1968,7 @@ type ListReplicasRequest struct {
 
 func (x *ListReplicasRequest) Reset() {
 	*x = ListReplicasRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1980,7 @@ func (x *ListReplicasRequest) String() string {
 func (*ListReplicasRequest) ProtoMessage() {}
 
 func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[18]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1993,7 @@ func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{18}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListReplicasRequest) GetRecipient() *Recipient {
@@ -1912,7 +2035,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2047,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2060,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{19}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SurveyRequest) GetRecipient() *Recipient {
@@ -1966,7 +2089,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2101,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2114,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{20}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SurveyResponse) GetStatus() *api.NodeStatus {
@@ -2025,7 +2148,7 @@ type CollectOverviewRequest struct {
 
 func (x *CollectOverviewRequest) Reset() {
 	*x = CollectOverviewRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2160,7 @@ func (x *CollectOverviewRequest) String() string {
 func (*CollectOverviewRequest) ProtoMessage() {}
 
 func (x *CollectOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2173,7 @@ func (x *CollectOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectOverviewRequest.ProtoReflect.Descriptor instead.
 func (*CollectOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{21}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CollectOverviewRequest) GetRecipient() *Recipient {
@@ -2078,7 +2201,7 @@ type ListReplicasResponse struct {
 
 func (x *ListReplicasResponse) Reset() {
 	*x = ListReplicasResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2213,7 @@ func (x *ListReplicasResponse) String() string {
 func (*ListReplicasResponse) ProtoMessage() {}
 
 func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2226,7 @@ func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{22}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListReplicasResponse) GetReplicas() []*pb.ReplicaSummary {
@@ -2131,7 +2254,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2266,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2279,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{23}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IndexRange) GetGroupId() uint64 {
@@ -2190,7 +2313,7 @@ type CheckReplicasRequest struct {
 
 func (x *CheckReplicasRequest) Reset() {
 	*x = CheckReplicasRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2325,7 @@ func (x *CheckReplicasRequest) String() string {
 func (*CheckReplicasRequest) ProtoMessage() {}
 
 func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2338,7 @@ func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CheckReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{24}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CheckReplicasRequest) GetRecipient() *Recipient {
@@ -2242,7 +2365,7 @@ type CheckResult struct {
 
 func (x *CheckResult) Reset() {
 	*x = CheckResult{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2377,7 @@ func (x *CheckResult) String() string {
 func (*CheckResult) ProtoMessage() {}
 
 func (x *CheckResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2390,7 @@ func (x *CheckResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResult.ProtoReflect.Descriptor instead.
 func (*CheckResult) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{25}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckResult) GetError() *api.Error {
@@ -2294,7 +2417,7 @@ type CheckReplicasResponse struct {
 
 func (x *CheckReplicasResponse) Reset() {
 	*x = CheckReplicasResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2429,7 @@ func (x *CheckReplicasResponse) String() string {
 func (*CheckReplicasResponse) ProtoMessage() {}
 
 func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2442,7 @@ func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CheckReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{26}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CheckReplicasResponse) GetResults() []*CheckResult {
@@ -2338,7 +2461,7 @@ type FindOrphansResponse struct {
 
 func (x *FindOrphansResponse) Reset() {
 	*x = FindOrphansResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2473,7 @@ func (x *FindOrphansResponse) String() string {
 func (*FindOrphansResponse) ProtoMessage() {}
 
 func (x *FindOrphansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2486,7 @@ func (x *FindOrphansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOrphansResponse.ProtoReflect.Descriptor instead.
 func (*FindOrphansResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{27}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FindOrphansResponse) GetFileNames() []string {
@@ -2383,7 +2506,7 @@ type RevokeNamesRequest struct {
 
 func (x *RevokeNamesRequest) Reset() {
 	*x = RevokeNamesRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2518,7 @@ func (x *RevokeNamesRequest) String() string {
 func (*RevokeNamesRequest) ProtoMessage() {}
 
 func (x *RevokeNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2531,7 @@ func (x *RevokeNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNamesRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNamesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{28}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RevokeNamesRequest) GetRecipient() *Recipient {
@@ -2433,7 +2556,7 @@ type RevokeNamesResponse struct {
 
 func (x *RevokeNamesResponse) Reset() {
 	*x = RevokeNamesResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2568,7 @@ func (x *RevokeNamesResponse) String() string {
 func (*RevokeNamesResponse) ProtoMessage() {}
 
 func (x *RevokeNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2581,7 @@ func (x *RevokeNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNamesResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNamesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{29}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{31}
 }
 
 type ReadCopyRequest struct {
@@ -2471,7 +2594,7 @@ type ReadCopyRequest struct {
 
 func (x *ReadCopyRequest) Reset() {
 	*x = ReadCopyRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2606,7 @@ func (x *ReadCopyRequest) String() string {
 func (*ReadCopyRequest) ProtoMessage() {}
 
 func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2619,7 @@ func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCopyRequest.ProtoReflect.Descriptor instead.
 func (*ReadCopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{30}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadCopyRequest) GetRecipient() *Recipient {
@@ -2526,7 +2649,7 @@ type FormerGroups struct {
 
 func (x *FormerGroups) Reset() {
 	*x = FormerGroups{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2661,7 @@ func (x *FormerGroups) String() string {
 func (*FormerGroups) ProtoMessage() {}
 
 func (x *FormerGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2674,7 @@ func (x *FormerGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGroups.ProtoReflect.Descriptor instead.
 func (*FormerGroups) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{31}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FormerGroups) GetGroups() []*pb.Descriptor {
@@ -2583,7 +2706,7 @@ type AdoptGroupsResponse struct {
 
 func (x *AdoptGroupsResponse) Reset() {
 	*x = AdoptGroupsResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2595,7 +2718,7 @@ func (x *AdoptGroupsResponse) String() string {
 func (*AdoptGroupsResponse) ProtoMessage() {}
 
 func (x *AdoptGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2608,7 +2731,7 @@ func (x *AdoptGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptGroupsResponse.ProtoReflect.Descriptor instead.
 func (*AdoptGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{32}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{34}
 }
 
 type RecoverReplicaRequest struct {
@@ -2623,7 +2746,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2635,7 +2758,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2648,7 +2771,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{33}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecoverReplicaRequest) GetRecipient() *Recipient {
@@ -2685,7 +2808,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2820,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2833,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{34}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Recovery) GetClusterId() uint64 {
@@ -2746,7 +2869,7 @@ type RecoveryState struct {
 
 func (x *RecoveryState) Reset() {
 	*x = RecoveryState{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2881,7 @@ func (x *RecoveryState) String() string {
 func (*RecoveryState) ProtoMessage() {}
 
 func (x *RecoveryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2894,7 @@ func (x *RecoveryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryState.ProtoReflect.Descriptor instead.
 func (*RecoveryState) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{35}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecoveryState) GetIsRunning() bool {
@@ -2798,7 +2921,7 @@ type FenceReplicaRequest struct {
 
 func (x *FenceReplicaRequest) Reset() {
 	*x = FenceReplicaRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2933,7 @@ func (x *FenceReplicaRequest) String() string {
 func (*FenceReplicaRequest) ProtoMessage() {}
 
 func (x *FenceReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2946,7 @@ func (x *FenceReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceReplicaRequest.ProtoReflect.Descriptor instead.
 func (*FenceReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{36}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FenceReplicaRequest) GetRecipient() *Recipient {
@@ -2852,7 +2975,7 @@ type FenceReplicaResponse struct {
 
 func (x *FenceReplicaResponse) Reset() {
 	*x = FenceReplicaResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2987,7 @@ func (x *FenceReplicaResponse) String() string {
 func (*FenceReplicaResponse) ProtoMessage() {}
 
 func (x *FenceReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +3000,7 @@ func (x *FenceReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceReplicaResponse.ProtoReflect.Descriptor instead.
 func (*FenceReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{37}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FenceReplicaResponse) GetReplica() *pb.ReplicaSummary {
@@ -2904,7 +3027,7 @@ type CountReachableStoresRequest struct {
 
 func (x *CountReachableStoresRequest) Reset() {
 	*x = CountReachableStoresRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +3039,7 @@ func (x *CountReachableStoresRequest) String() string {
 func (*CountReachableStoresRequest) ProtoMessage() {}
 
 func (x *CountReachableStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3052,7 @@ func (x *CountReachableStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountReachableStoresRequest.ProtoReflect.Descriptor instead.
 func (*CountReachableStoresRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{38}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CountReachableStoresRequest) GetRecipient() *Recipient {
@@ -2955,7 +3078,7 @@ type CountReachableStoresResponse struct {
 
 func (x *CountReachableStoresResponse) Reset() {
 	*x = CountReachableStoresResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3090,7 @@ func (x *CountReachableStoresResponse) String() string {
 func (*CountReachableStoresResponse) ProtoMessage() {}
 
 func (x *CountReachableStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3103,7 @@ func (x *CountReachableStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountReachableStoresResponse.ProtoReflect.Descriptor instead.
 func (*CountReachableStoresResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{39}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CountReachableStoresResponse) GetStoreCount() uint32 {
@@ -3053,7 +3176,14 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\tRecipient\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x19\n" +
-	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\x9e\x02\n" +
+	"\bstore_id\x18\x02 \x01(\x06R\astoreId\"\x8a\x01\n" +
+	"\x15OmitLostStoresRequest\x129\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x1b\n" +
+	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x19\n" +
+	"\bis_check\x18\x03 \x01(\bR\aisCheck\"t\n" +
+	"\x16OmitLostStoresResponse\x12*\n" +
+	"\x11awaited_store_ids\x18\x01 \x03(\x06R\x0fawaitedStoreIds\x12.\n" +
+	"\x13reachable_store_ids\x18\x02 \x03(\x06R\x11reachableStoreIds\"\x9e\x02\n" +
 	"\fProbeRequest\x12/\n" +
 	"\x14reserve_for_store_id\x18\x01 \x01(\x06R\x11reserveForStoreId\x12\x1d\n" +
 	"\n" +
@@ -3121,7 +3251,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
-	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\x8c\a\n" +
+	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xb2\a\n" +
 	"\x0eReportResponse\x12'\n" +
 	"\x0fsession_expired\x18\x01 \x01(\bR\x0esessionExpired\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12+\n" +
@@ -3140,7 +3270,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\fis_confirmed\x18\x14 \x01(\bR\visConfirmed\x12\"\n" +
 	"\rnext_group_id\x18\x1e \x01(\x04R\vnextGroupId\x12(\n" +
 	"\x10unread_group_ids\x18( \x03(\x04R\x0eunreadGroupIds\x12*\n" +
-	"\x11may_lack_replicas\x18) \x01(\bR\x0fmayLackReplicas\x1a<\n" +
+	"\x11may_lack_replicas\x18) \x01(\bR\x0fmayLackReplicas\x12$\n" +
+	"\x0elost_store_ids\x182 \x03(\x06R\flostStoreIds\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc0\x04\n" +
@@ -3264,10 +3395,11 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\"?\n" +
 	"\x1cCountReachableStoresResponse\x12\x1f\n" +
 	"\vstore_count\x18\x01 \x01(\rR\n" +
-	"storeCount2\x90\f\n" +
+	"storeCount2\xf5\f\n" +
 	"\x04Peer\x12C\n" +
 	"\x05Probe\x12\x1e.sidelog.internal.ProbeRequest\x1a\x1a.sidelog.internal.Identity\x12u\n" +
-	"\x14CountReachableStores\x12-.sidelog.internal.CountReachableStoresRequest\x1a..sidelog.internal.CountReachableStoresResponse\x12?\n" +
+	"\x14CountReachableStores\x12-.sidelog.internal.CountReachableStoresRequest\x1a..sidelog.internal.CountReachableStoresResponse\x12c\n" +
+	"\x0eOmitLostStores\x12'.sidelog.internal.OmitLostStoresRequest\x1a(.sidelog.internal.OmitLostStoresResponse\x12?\n" +
 	"\x05Adopt\x12\x1a.sidelog.internal.Identity\x1a\x1a.sidelog.internal.Identity\x12K\n" +
 	"\x06Report\x12\x1f.sidelog.internal.ReportRequest\x1a .sidelog.internal.ReportResponse\x12W\n" +
 	"\n" +
@@ -3299,7 +3431,7 @@ func file_internal_placement_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(Action_Kind)(0),                     // 0: sidelog.internal.Action.Kind
 	(*Store)(nil),                        // 1: sidelog.internal.Store
@@ -3309,169 +3441,174 @@ var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(*Verification)(nil),                 // 5: sidelog.internal.Verification
 	(*VerificationFailure)(nil),          // 6: sidelog.internal.VerificationFailure
 	(*Recipient)(nil),                    // 7: sidelog.internal.Recipient
-	(*ProbeRequest)(nil),                 // 8: sidelog.internal.ProbeRequest
-	(*Identity)(nil),                     // 9: sidelog.internal.Identity
-	(*ReplicaReport)(nil),                // 10: sidelog.internal.ReplicaReport
-	(*ReportRequest)(nil),                // 11: sidelog.internal.ReportRequest
-	(*Discard)(nil),                      // 12: sidelog.internal.Discard
-	(*ReportResponse)(nil),               // 13: sidelog.internal.ReportResponse
-	(*Action)(nil),                       // 14: sidelog.internal.Action
-	(*ActionResult)(nil),                 // 15: sidelog.internal.ActionResult
-	(*RunActionsRequest)(nil),            // 16: sidelog.internal.RunActionsRequest
-	(*RunActionsResponse)(nil),           // 17: sidelog.internal.RunActionsResponse
-	(*ResolveLocallyRequest)(nil),        // 18: sidelog.internal.ResolveLocallyRequest
-	(*ListReplicasRequest)(nil),          // 19: sidelog.internal.ListReplicasRequest
-	(*SurveyRequest)(nil),                // 20: sidelog.internal.SurveyRequest
-	(*SurveyResponse)(nil),               // 21: sidelog.internal.SurveyResponse
-	(*CollectOverviewRequest)(nil),       // 22: sidelog.internal.CollectOverviewRequest
-	(*ListReplicasResponse)(nil),         // 23: sidelog.internal.ListReplicasResponse
-	(*IndexRange)(nil),                   // 24: sidelog.internal.IndexRange
-	(*CheckReplicasRequest)(nil),         // 25: sidelog.internal.CheckReplicasRequest
-	(*CheckResult)(nil),                  // 26: sidelog.internal.CheckResult
-	(*CheckReplicasResponse)(nil),        // 27: sidelog.internal.CheckReplicasResponse
-	(*FindOrphansResponse)(nil),          // 28: sidelog.internal.FindOrphansResponse
-	(*RevokeNamesRequest)(nil),           // 29: sidelog.internal.RevokeNamesRequest
-	(*RevokeNamesResponse)(nil),          // 30: sidelog.internal.RevokeNamesResponse
-	(*ReadCopyRequest)(nil),              // 31: sidelog.internal.ReadCopyRequest
-	(*FormerGroups)(nil),                 // 32: sidelog.internal.FormerGroups
-	(*AdoptGroupsResponse)(nil),          // 33: sidelog.internal.AdoptGroupsResponse
-	(*RecoverReplicaRequest)(nil),        // 34: sidelog.internal.RecoverReplicaRequest
-	(*Recovery)(nil),                     // 35: sidelog.internal.Recovery
-	(*RecoveryState)(nil),                // 36: sidelog.internal.RecoveryState
-	(*FenceReplicaRequest)(nil),          // 37: sidelog.internal.FenceReplicaRequest
-	(*FenceReplicaResponse)(nil),         // 38: sidelog.internal.FenceReplicaResponse
-	(*CountReachableStoresRequest)(nil),  // 39: sidelog.internal.CountReachableStoresRequest
-	(*CountReachableStoresResponse)(nil), // 40: sidelog.internal.CountReachableStoresResponse
-	nil,                                  // 41: sidelog.internal.Identity.FounderAddressesEntry
-	nil,                                  // 42: sidelog.internal.Identity.KnownAddressesEntry
-	nil,                                  // 43: sidelog.internal.ReportRequest.FormerGroupPresenceEntry
-	nil,                                  // 44: sidelog.internal.ReportResponse.AddressesEntry
-	nil,                                  // 45: sidelog.internal.RunActionsRequest.AddressesEntry
-	nil,                                  // 46: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	(api.NodeState)(0),                   // 47: sidelog.v1.NodeState
-	(*pb.Descriptor)(nil),                // 48: sidelog.internal.Descriptor
-	(*api.Retention)(nil),                // 49: sidelog.v1.Retention
-	(*api.RevokedCertificate)(nil),       // 50: sidelog.v1.RevokedCertificate
-	(*api.GroupIDRange)(nil),             // 51: sidelog.v1.GroupIDRange
-	(*api.VerifyResponse)(nil),           // 52: sidelog.v1.VerifyResponse
-	(*pb.ReplicaSummary)(nil),            // 53: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),               // 54: sidelog.v1.NodeStatus
-	(*api.ClusterStatus)(nil),            // 55: sidelog.v1.ClusterStatus
-	(*pb.MembershipChange)(nil),          // 56: sidelog.internal.MembershipChange
-	(*api.Error)(nil),                    // 57: sidelog.v1.Error
-	(*api.Overview)(nil),                 // 58: sidelog.v1.Overview
-	(*api.GroupOverview)(nil),            // 59: sidelog.v1.GroupOverview
-	(*pb.ReplicaCheck)(nil),              // 60: sidelog.internal.ReplicaCheck
-	(*pb.CopyRequest)(nil),               // 61: sidelog.internal.CopyRequest
-	(*pb.CloneRequest)(nil),              // 62: sidelog.internal.CloneRequest
-	(*api.Routes)(nil),                   // 63: sidelog.v1.Routes
-	(*api.RecoverGroupResponse)(nil),     // 64: sidelog.v1.RecoverGroupResponse
-	(*pb.CopyResponse)(nil),              // 65: sidelog.internal.CopyResponse
+	(*OmitLostStoresRequest)(nil),        // 8: sidelog.internal.OmitLostStoresRequest
+	(*OmitLostStoresResponse)(nil),       // 9: sidelog.internal.OmitLostStoresResponse
+	(*ProbeRequest)(nil),                 // 10: sidelog.internal.ProbeRequest
+	(*Identity)(nil),                     // 11: sidelog.internal.Identity
+	(*ReplicaReport)(nil),                // 12: sidelog.internal.ReplicaReport
+	(*ReportRequest)(nil),                // 13: sidelog.internal.ReportRequest
+	(*Discard)(nil),                      // 14: sidelog.internal.Discard
+	(*ReportResponse)(nil),               // 15: sidelog.internal.ReportResponse
+	(*Action)(nil),                       // 16: sidelog.internal.Action
+	(*ActionResult)(nil),                 // 17: sidelog.internal.ActionResult
+	(*RunActionsRequest)(nil),            // 18: sidelog.internal.RunActionsRequest
+	(*RunActionsResponse)(nil),           // 19: sidelog.internal.RunActionsResponse
+	(*ResolveLocallyRequest)(nil),        // 20: sidelog.internal.ResolveLocallyRequest
+	(*ListReplicasRequest)(nil),          // 21: sidelog.internal.ListReplicasRequest
+	(*SurveyRequest)(nil),                // 22: sidelog.internal.SurveyRequest
+	(*SurveyResponse)(nil),               // 23: sidelog.internal.SurveyResponse
+	(*CollectOverviewRequest)(nil),       // 24: sidelog.internal.CollectOverviewRequest
+	(*ListReplicasResponse)(nil),         // 25: sidelog.internal.ListReplicasResponse
+	(*IndexRange)(nil),                   // 26: sidelog.internal.IndexRange
+	(*CheckReplicasRequest)(nil),         // 27: sidelog.internal.CheckReplicasRequest
+	(*CheckResult)(nil),                  // 28: sidelog.internal.CheckResult
+	(*CheckReplicasResponse)(nil),        // 29: sidelog.internal.CheckReplicasResponse
+	(*FindOrphansResponse)(nil),          // 30: sidelog.internal.FindOrphansResponse
+	(*RevokeNamesRequest)(nil),           // 31: sidelog.internal.RevokeNamesRequest
+	(*RevokeNamesResponse)(nil),          // 32: sidelog.internal.RevokeNamesResponse
+	(*ReadCopyRequest)(nil),              // 33: sidelog.internal.ReadCopyRequest
+	(*FormerGroups)(nil),                 // 34: sidelog.internal.FormerGroups
+	(*AdoptGroupsResponse)(nil),          // 35: sidelog.internal.AdoptGroupsResponse
+	(*RecoverReplicaRequest)(nil),        // 36: sidelog.internal.RecoverReplicaRequest
+	(*Recovery)(nil),                     // 37: sidelog.internal.Recovery
+	(*RecoveryState)(nil),                // 38: sidelog.internal.RecoveryState
+	(*FenceReplicaRequest)(nil),          // 39: sidelog.internal.FenceReplicaRequest
+	(*FenceReplicaResponse)(nil),         // 40: sidelog.internal.FenceReplicaResponse
+	(*CountReachableStoresRequest)(nil),  // 41: sidelog.internal.CountReachableStoresRequest
+	(*CountReachableStoresResponse)(nil), // 42: sidelog.internal.CountReachableStoresResponse
+	nil,                                  // 43: sidelog.internal.Identity.FounderAddressesEntry
+	nil,                                  // 44: sidelog.internal.Identity.KnownAddressesEntry
+	nil,                                  // 45: sidelog.internal.ReportRequest.FormerGroupPresenceEntry
+	nil,                                  // 46: sidelog.internal.ReportResponse.AddressesEntry
+	nil,                                  // 47: sidelog.internal.RunActionsRequest.AddressesEntry
+	nil,                                  // 48: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	(api.NodeState)(0),                   // 49: sidelog.v1.NodeState
+	(*pb.Descriptor)(nil),                // 50: sidelog.internal.Descriptor
+	(*api.Retention)(nil),                // 51: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil),       // 52: sidelog.v1.RevokedCertificate
+	(*api.GroupIDRange)(nil),             // 53: sidelog.v1.GroupIDRange
+	(*api.VerifyResponse)(nil),           // 54: sidelog.v1.VerifyResponse
+	(*pb.ReplicaSummary)(nil),            // 55: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),               // 56: sidelog.v1.NodeStatus
+	(*api.ClusterStatus)(nil),            // 57: sidelog.v1.ClusterStatus
+	(*pb.MembershipChange)(nil),          // 58: sidelog.internal.MembershipChange
+	(*api.Error)(nil),                    // 59: sidelog.v1.Error
+	(*api.Overview)(nil),                 // 60: sidelog.v1.Overview
+	(*api.GroupOverview)(nil),            // 61: sidelog.v1.GroupOverview
+	(*pb.ReplicaCheck)(nil),              // 62: sidelog.internal.ReplicaCheck
+	(*pb.CopyRequest)(nil),               // 63: sidelog.internal.CopyRequest
+	(*pb.CloneRequest)(nil),              // 64: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),                   // 65: sidelog.v1.Routes
+	(*api.RecoverGroupResponse)(nil),     // 66: sidelog.v1.RecoverGroupResponse
+	(*pb.CopyResponse)(nil),              // 67: sidelog.internal.CopyResponse
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
-	47, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
-	48, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
-	48, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
+	49, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
+	50, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
+	50, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
 	3,  // 3: sidelog.internal.Group.replaced_logs:type_name -> sidelog.internal.ReplacedLog
-	48, // 4: sidelog.internal.ReplacedLog.config:type_name -> sidelog.internal.Descriptor
+	50, // 4: sidelog.internal.ReplacedLog.config:type_name -> sidelog.internal.Descriptor
 	1,  // 5: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
 	2,  // 6: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	49, // 7: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	50, // 8: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	51, // 7: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	52, // 8: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
 	5,  // 9: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
-	51, // 10: sidelog.internal.Mutation.group_id_ranges:type_name -> sidelog.v1.GroupIDRange
-	52, // 11: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
+	53, // 10: sidelog.internal.Mutation.group_id_ranges:type_name -> sidelog.v1.GroupIDRange
+	54, // 11: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
 	6,  // 12: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
-	48, // 13: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	41, // 14: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	53, // 15: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	42, // 16: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	50, // 17: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	53, // 18: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	54, // 19: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
-	10, // 20: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	50, // 21: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	49, // 22: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
-	43, // 23: sidelog.internal.ReportRequest.former_group_presence:type_name -> sidelog.internal.ReportRequest.FormerGroupPresenceEntry
-	47, // 24: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	44, // 25: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	49, // 26: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
-	12, // 27: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	50, // 28: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	55, // 29: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
-	0,  // 30: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	48, // 31: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	56, // 32: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	57, // 33: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	53, // 34: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 35: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
-	14, // 36: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	45, // 37: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
-	15, // 38: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
-	7,  // 39: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	7,  // 40: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
-	54, // 41: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
-	58, // 42: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
-	59, // 43: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
-	7,  // 44: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
-	53, // 45: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 46: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	24, // 47: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	57, // 48: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	60, // 49: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
-	26, // 50: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	7,  // 51: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
-	7,  // 52: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
-	61, // 53: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
-	48, // 54: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
-	7,  // 55: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	62, // 56: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	46, // 57: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	7,  // 58: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	35, // 59: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
-	53, // 60: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 61: sidelog.internal.CountReachableStoresRequest.recipient:type_name -> sidelog.internal.Recipient
-	8,  // 62: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	39, // 63: sidelog.internal.Peer.CountReachableStores:input_type -> sidelog.internal.CountReachableStoresRequest
-	9,  // 64: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	11, // 65: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	16, // 66: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	18, // 67: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	19, // 68: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	20, // 69: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
-	22, // 70: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
-	25, // 71: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	7,  // 72: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	34, // 73: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
-	37, // 74: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
-	35, // 75: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
-	31, // 76: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
-	7,  // 77: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
-	32, // 78: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
-	29, // 79: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	9,  // 80: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	40, // 81: sidelog.internal.Peer.CountReachableStores:output_type -> sidelog.internal.CountReachableStoresResponse
-	9,  // 82: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	13, // 83: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	17, // 84: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	63, // 85: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	23, // 86: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	21, // 87: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
-	55, // 88: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
-	27, // 89: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	28, // 90: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	64, // 91: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
-	38, // 92: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
-	36, // 93: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
-	65, // 94: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
-	32, // 95: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
-	33, // 96: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
-	30, // 97: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	80, // [80:98] is the sub-list for method output_type
-	62, // [62:80] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	7,  // 13: sidelog.internal.OmitLostStoresRequest.recipient:type_name -> sidelog.internal.Recipient
+	50, // 14: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	43, // 15: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	55, // 16: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	44, // 17: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	52, // 18: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	55, // 19: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	56, // 20: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	12, // 21: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
+	52, // 22: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	51, // 23: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
+	45, // 24: sidelog.internal.ReportRequest.former_group_presence:type_name -> sidelog.internal.ReportRequest.FormerGroupPresenceEntry
+	49, // 25: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	46, // 26: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	51, // 27: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	14, // 28: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
+	52, // 29: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	57, // 30: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	0,  // 31: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
+	50, // 32: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	58, // 33: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	59, // 34: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	55, // 35: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 36: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
+	16, // 37: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
+	47, // 38: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	17, // 39: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
+	7,  // 40: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,  // 41: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
+	56, // 42: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
+	60, // 43: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
+	61, // 44: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
+	7,  // 45: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
+	55, // 46: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 47: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	26, // 48: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
+	59, // 49: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	62, // 50: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	28, // 51: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
+	7,  // 52: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,  // 53: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
+	63, // 54: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
+	50, // 55: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
+	7,  // 56: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	64, // 57: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	48, // 58: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	7,  // 59: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	37, // 60: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
+	55, // 61: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 62: sidelog.internal.CountReachableStoresRequest.recipient:type_name -> sidelog.internal.Recipient
+	10, // 63: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	41, // 64: sidelog.internal.Peer.CountReachableStores:input_type -> sidelog.internal.CountReachableStoresRequest
+	8,  // 65: sidelog.internal.Peer.OmitLostStores:input_type -> sidelog.internal.OmitLostStoresRequest
+	11, // 66: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	13, // 67: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	18, // 68: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	20, // 69: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	21, // 70: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	22, // 71: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
+	24, // 72: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
+	27, // 73: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	7,  // 74: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	36, // 75: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
+	39, // 76: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
+	37, // 77: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
+	33, // 78: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
+	7,  // 79: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
+	34, // 80: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
+	31, // 81: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	11, // 82: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	42, // 83: sidelog.internal.Peer.CountReachableStores:output_type -> sidelog.internal.CountReachableStoresResponse
+	9,  // 84: sidelog.internal.Peer.OmitLostStores:output_type -> sidelog.internal.OmitLostStoresResponse
+	11, // 85: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	15, // 86: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	19, // 87: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	65, // 88: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	25, // 89: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	23, // 90: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
+	57, // 91: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
+	29, // 92: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	30, // 93: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	66, // 94: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
+	40, // 95: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
+	38, // 96: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
+	67, // 97: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
+	34, // 98: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
+	35, // 99: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
+	32, // 100: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	82, // [82:101] is the sub-list for method output_type
+	63, // [63:82] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
@@ -3479,14 +3616,14 @@ func file_internal_placement_metapb_meta_proto_init() {
 	if File_internal_placement_metapb_meta_proto != nil {
 		return
 	}
-	file_internal_placement_metapb_meta_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_placement_metapb_meta_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_metapb_meta_proto_rawDesc), len(file_internal_placement_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

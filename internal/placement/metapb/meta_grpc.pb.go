@@ -23,6 +23,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Peer_Probe_FullMethodName                = "/sidelog.internal.Peer/Probe"
 	Peer_CountReachableStores_FullMethodName = "/sidelog.internal.Peer/CountReachableStores"
+	Peer_OmitLostStores_FullMethodName       = "/sidelog.internal.Peer/OmitLostStores"
 	Peer_Adopt_FullMethodName                = "/sidelog.internal.Peer/Adopt"
 	Peer_Report_FullMethodName               = "/sidelog.internal.Peer/Report"
 	Peer_RunActions_FullMethodName           = "/sidelog.internal.Peer/RunActions"
@@ -51,6 +52,8 @@ type PeerClient interface {
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*Identity, error)
 	// CountReachableStores makes the addressed node probe other stores. It is sent by a meta leader that misses reports.
 	CountReachableStores(ctx context.Context, in *CountReachableStoresRequest, opts ...grpc.CallOption) (*CountReachableStoresResponse, error)
+	// OmitLostStores is sent to every node by the one that serves sidelog.v1.Cluster.OmitLostNode.
+	OmitLostStores(ctx context.Context, in *OmitLostStoresRequest, opts ...grpc.CallOption) (*OmitLostStoresResponse, error)
 	// Adopt makes a node without a cluster join the sender's.
 	Adopt(ctx context.Context, in *Identity, opts ...grpc.CallOption) (*Identity, error)
 	// Report is sent by every node to the meta leader.
@@ -102,6 +105,16 @@ func (c *peerClient) CountReachableStores(ctx context.Context, in *CountReachabl
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CountReachableStoresResponse)
 	err := c.cc.Invoke(ctx, Peer_CountReachableStores_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) OmitLostStores(ctx context.Context, in *OmitLostStoresRequest, opts ...grpc.CallOption) (*OmitLostStoresResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(OmitLostStoresResponse)
+	err := c.cc.Invoke(ctx, Peer_OmitLostStores_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -278,6 +291,8 @@ type PeerServer interface {
 	Probe(context.Context, *ProbeRequest) (*Identity, error)
 	// CountReachableStores makes the addressed node probe other stores. It is sent by a meta leader that misses reports.
 	CountReachableStores(context.Context, *CountReachableStoresRequest) (*CountReachableStoresResponse, error)
+	// OmitLostStores is sent to every node by the one that serves sidelog.v1.Cluster.OmitLostNode.
+	OmitLostStores(context.Context, *OmitLostStoresRequest) (*OmitLostStoresResponse, error)
 	// Adopt makes a node without a cluster join the sender's.
 	Adopt(context.Context, *Identity) (*Identity, error)
 	// Report is sent by every node to the meta leader.
@@ -320,6 +335,9 @@ func (UnimplementedPeerServer) Probe(context.Context, *ProbeRequest) (*Identity,
 }
 func (UnimplementedPeerServer) CountReachableStores(context.Context, *CountReachableStoresRequest) (*CountReachableStoresResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CountReachableStores not implemented")
+}
+func (UnimplementedPeerServer) OmitLostStores(context.Context, *OmitLostStoresRequest) (*OmitLostStoresResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method OmitLostStores not implemented")
 }
 func (UnimplementedPeerServer) Adopt(context.Context, *Identity) (*Identity, error) {
 	return nil, status.Error(codes.Unimplemented, "method Adopt not implemented")
@@ -422,6 +440,24 @@ func _Peer_CountReachableStores_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).CountReachableStores(ctx, req.(*CountReachableStoresRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_OmitLostStores_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OmitLostStoresRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).OmitLostStores(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_OmitLostStores_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).OmitLostStores(ctx, req.(*OmitLostStoresRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -728,6 +764,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CountReachableStores",
 			Handler:    _Peer_CountReachableStores_Handler,
+		},
+		{
+			MethodName: "OmitLostStores",
+			Handler:    _Peer_OmitLostStores_Handler,
 		},
 		{
 			MethodName: "Adopt",

@@ -152,8 +152,38 @@ var mutations = []mutation{
 	},
 	{
 		"copy-confirmation", "replica/confirmation.go",
-		[]edit{{"if report.replicaID != member.ReplicaId {", "if false {"}},
+		[]edit{{"if !s.hasReported(c, member, omitsLost) {", "if false {"}},
 		test{"testing/simulation", "TestOldCopyDoesNotVoteBeforeEveryQuorumConfirmsIt"},
+	},
+	{
+		"lost-voter-witnesses", "replica/confirmation.go",
+		[]edit{{"return slices.DeleteFunc(members, isLost), true", "return nil, true"}},
+		test{"testing/simulation", "TestOldImageWaitsForEveryVoterThatIsNotLost"},
+	},
+	{
+		"lost-voter-later-reports", "replica/confirmation.go",
+		[]edit{{"!omitsLost || report.lossCount == s.lossCount", "true"}},
+		test{"testing/simulation", "TestReportsFromBeforeTheDeclarationGiveNoBound"},
+	},
+	{
+		"lost-voter-term", "replica/confirmation.go",
+		[]edit{{"bound.term += lostTermCount", "bound.term += 0"}},
+		test{"testing/simulation", "TestLeaderAfterADeclarationSharesNoTermWithTheLostVoter"},
+	},
+	{
+		"lost-voter-evidence", "replica/confirmation.go",
+		[]edit{{"!c.isOnlyRebooted ||", "false ||"}},
+		test{"testing/simulation", "TestDeclarationDoesNotEndTheWaitOfAStoreWithEvidenceOfLostWrites"},
+	},
+	{
+		"lost-voter-quorum", "replica/confirmation.go",
+		[]edit{{"remaining.CountVoters() < c.descriptor.GetQuorum()", "remaining == nil"}},
+		test{"testing/simulation", "TestDeclarationsThatLeaveNoQuorumGiveNoBound"},
+	},
+	{
+		"lost-voter-return", "replica/set.go",
+		[]edit{{"delete(s.lostStores, storeID)", "_ = storeID"}},
+		test{"testing/simulation", "TestDeclarationEndsWhenTheStoreConnects"},
 	},
 	{
 		"demotion-before-removal", "replica/membership.go",
