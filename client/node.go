@@ -53,6 +53,7 @@ type node struct {
 	client               *Client
 	address              string
 	appends, bulkAppends appendStream
+	reads                readLimit
 
 	mutex       sync.Mutex
 	connections [connectionCount]*grpc.ClientConn
@@ -86,6 +87,7 @@ func newNode(client *Client, address string) *node {
 	n := &node{client: client, address: address, creationTime: time.Now()}
 	n.answerTime.Store(-int64(pingInterval))
 	n.pingTime.Store(-int64(pingInterval))
+	n.reads.slots = make(chan struct{}, readSlotCount)
 	n.appends.node, n.appends.connectionIndex = n, controlConnection
 	n.bulkAppends.node, n.bulkAppends.connectionIndex, n.bulkAppends.baseRequestID = n, bulkAppendConnection, firstBulkRequestID
 	return n

@@ -57,14 +57,14 @@ func (g *Group) GetStatus(ctx context.Context, options ReadOptions) (*api.GroupS
 	if err != nil {
 		return nil, err
 	}
-	return g.observeStatus(callLog(ctx, g.client, router, controlConnection, api.LogClient.GetGroup,
+	return g.observeStatus(callLog(ctx, g.client, readRouter{router}, controlConnection, api.LogClient.GetGroup,
 		&api.GetGroupRequest{Group: g.name, GroupId: g.id, Consistency: options.getConsistency()}))
 }
 
 // LookupKey finds the append that used an idempotency key. The response has a
 // nil Result if there is none.
 func (g *Group) LookupKey(ctx context.Context, key string) (*api.LookupKeyResponse, error) {
-	return callLog(ctx, g.client, g.newLeaderRouter(), controlConnection, api.LogClient.LookupKey,
+	return callLog(ctx, g.client, readRouter{g.newLeaderRouter()}, controlConnection, api.LogClient.LookupKey,
 		&api.LookupKeyRequest{Group: g.name, GroupId: g.id, IdempotencyKey: key})
 }
 
@@ -89,7 +89,7 @@ func (g *Group) Read(ctx context.Context, fromOffset uint64, options ReadOptions
 
 func (g *Group) requestPage(ctx context.Context, router router, request *api.ReadRequest) (page *api.ReadResponse, err error) {
 	var progress readProgress
-	err = g.client.retry(ctx, router, func(ctx context.Context, target *node) (err error) {
+	err = g.client.retry(ctx, readRouter{router}, func(ctx context.Context, target *node) (err error) {
 		defer progress.watchAttempt(ctx, target, readConnection, 0)()
 		page, err = invoke(ctx, target, readConnection, api.NewLogClient, api.LogClient.Read, request)
 		return err
@@ -104,7 +104,7 @@ func (g *Group) FindOffset(ctx context.Context, start time.Time, options ReadOpt
 	if err != nil {
 		return nil, err
 	}
-	return callLog(ctx, g.client, router, readConnection, api.LogClient.FindOffset, &api.FindOffsetRequest{
+	return callLog(ctx, g.client, readRouter{router}, readConnection, api.LogClient.FindOffset, &api.FindOffsetRequest{
 		Group: g.name, GroupId: g.id, TimeUnixMs: start.UnixMilli(), Consistency: options.getConsistency(), MinOffset: options.MinOffset,
 	})
 }
@@ -143,7 +143,7 @@ func (g *Group) streamRecord(ctx context.Context, offset uint64, destination io.
 	if options.Address == "" {
 		read.fallback = g.newReplicaRouter(false)
 	}
-	if err := g.client.retry(ctx, read, read.attempt); err != nil {
+	if err := g.client.retry(ctx, readRouter{read}, read.attempt); err != nil {
 		return nil, err
 	}
 	if err := g.checkDigest(read.record, api.SumDigest(read.hasher)); err != nil {

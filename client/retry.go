@@ -114,8 +114,12 @@ func (c *Client) retry(ctx context.Context, router router, attempt attemptFunc) 
 		if err := c.checkContext(ctx, state.lastFailure); err != nil {
 			return withOutcome(err, isUnknown)
 		}
-		target := router.chooseNode()
-		err := runAttempt(ctx, router, target, attempt)
+		target, finishAttempt, err := c.startAttempt(ctx, router)
+		if err != nil {
+			return withOutcome(err, isUnknown)
+		}
+		err = runAttempt(ctx, router, target, attempt)
+		finishAttempt(err)
 		if err == nil {
 			target.recordAnswer()
 			return nil

@@ -1,0 +1,88 @@
+package client
+
+// A node that is offered more than it can serve answers in FIFO order, so without shedding every
+// answer eventually arrives after its deadline. The client therefore refuses, before it sends them,
+// the calls that have less time left than the node needs for the requests in flight.
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+)
+
+const (
+	shedInterval = 100 * time.Millisecond
+	// An interval in which more than maxLateFraction of the answers are late adds shedMarginStep to
+	// the margin, up to maxShedMargin. Otherwise the margin falls by shedMarginDecay per second.
+	maxLateFraction = 0.05
+	shedMarginStep  = 1
+	maxShedMargin   = 3
+	shedMarginDecay = 0.1
+	// shedHistoryWeight is the weight of the earlier intervals in the answer rate.
+	shedHistoryWeight = 0.8
+	// maxShedAge is the time without an answer after which a shedder has no estimate.
+	maxShedAge = 5 * time.Second
+)
+
+// shedder estimates the time that one queue of a node takes. It refuses nothing until answers
+// have arrived late, so a burst or a stall that stays within the deadlines costs no call.
+type shedder struct {
+	mutex sync.Mutex
+	// answerCount and lateCount cover the interval since startTime.
+	startTime              time.Time
+	answerCount, lateCount int
+	// The quotient of these decaying sums is the time per answer.
+	weightedSeconds, weightedAnswerCount float64
+	// margin multiplies the estimate.
+	margin float64
+}
+
+// recordAnswers counts answerCount answers, and lateCount requests whose call ended before their answer.
+func (s *shedder) recordAnswers(now time.Time, answerCount, lateCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.answerCount, s.lateCount = s.answerCount+answerCount, s.lateCount+lateCount
+	elapsed := now.Sub(s.startTime)
+	switch {
+	case elapsed < shedInterval:
+		return
+	case elapsed > maxShedAge:
+		s.weightedSeconds, s.weightedAnswerCount, s.margin = 0, 0, 0
+	default:
+		s.weightedSeconds = s.weightedSeconds*shedHistoryWeight + elapsed.Seconds()
+		s.weightedAnswerCount = s.weightedAnswerCount*shedHistoryWeight + float64(s.answerCount)
+		if float64(s.lateCount) > maxLateFraction*float64(s.answerCount) {
+			s.margin = min(s.margin+shedMarginStep, maxShedMargin)
+		} else {
+			s.margin = max(s.margin-shedMarginDecay*elapsed.Seconds(), 0)
+		}
+	}
+	s.startTime, s.answerCount, s.lateCount = now, 0, 0
+}
+
+// shedLimit is a shedder's estimate at one time. The zero value refuses nothing.
+type shedLimit struct {
+	now            time.Time
+	timePerRequest time.Duration
+}
+
+func (s *shedder) getLimit(now time.Time) shedLimit {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.margin == 0 || now.Sub(s.startTime) > maxShedAge {
+		return shedLimit{}
+	}
+	return shedLimit{now, time.Duration(s.margin * s.weightedSeconds / max(s.weightedAnswerCount, 1) * float64(time.Second))}
+}
+
+// isTooLate reports whether the deadline of ctx precedes the answer to a request that follows inFlightCount others.
+func (l shedLimit) isTooLate(ctx context.Context, inFlightCount int) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return l.timePerRequest > 0 && hasDeadline && deadline.Sub(l.now) < l.timePerRequest*time.Duration(inFlightCount)
+}
+
+func newShedError(target *node) *api.Error {
+	return api.Refusedf(api.Code_CODE_OVERLOADED, "node %s is overloaded and would answer after the call's deadline", target.address)
+}
