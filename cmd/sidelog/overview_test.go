@@ -155,7 +155,10 @@ func TestOverviewOfAnOutageCountsEachRefusalOnceAndShowsNoUnknownAsZero(t *testi
 	// A follower repeats its own attempt until the request's timeout.
 	devtest.KillNodes(t, cluster.FindNode(replicas[0]), cluster.FindNode(replicas[1]))
 	survivor := cluster.FindNode(replicas[2])
-	waitForMetric(t, survivor, "leaders 0")
+	waitUntil(t, "the survivor does not lead the group", func() bool {
+		status := fetchText(t, survivor, "/v1/groups/g?consistency=follower")
+		return strings.Contains(status, `"next_offset"`) && !strings.Contains(status, fmt.Sprintf(`"leader":%q`, survivor.Address))
+	})
 	sendAppends(survivor, 1, api.Code_CODE_UNAVAILABLE)
 	waitForMetric(t, survivor, `failed_writes_total{code="unavailable"} 3`)
 	waitForMetric(t, survivor, `failed_writes_total{code="not_leader"} 0`)
