@@ -38,6 +38,8 @@ func (g *Group) sendMessage(m *raftpb.Message) {
 		return // AnnounceCommit replaces it.
 	case kind == KindHeartbeatResponse && string(m.Context) == string(discardedResponseContext):
 		return
+	case kind == KindTimeoutNow:
+		g.AnnounceCommit(m.GetTo()) // A voter that does not know of its promotion would not campaign.
 	}
 	e := g.prepareEnvelope(kind, m.GetTo())
 	e.Term, e.Index, e.LogTerm, e.Commit, e.RejectHint = m.GetTerm(), m.GetIndex(), m.GetLogTerm(), m.GetCommit(), m.GetRejectHint()

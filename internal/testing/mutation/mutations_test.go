@@ -186,6 +186,16 @@ var mutations = []mutation{
 		test{"testing/simulation", "TestDeclarationEndsWhenTheStoreConnects"},
 	},
 	{
+		"transfer-announces-commit", "replica/raftgroup/send.go",
+		[]edit{{"case kind == KindTimeoutNow:", "case false:"}},
+		test{"testing/simulation", "TestTransferRightAfterAPromotionTakesNoTimeout"},
+	},
+	{
+		"transfer-applies-commit", "replica/replica.go",
+		[]edit{{"if r.drainReady(); r.isClosed ||", "if r.isClosed ||"}},
+		test{"testing/simulation", "TestTransferRightAfterAPromotionTakesNoTimeout"},
+	},
+	{
 		"demotion-before-removal", "replica/membership.go",
 		[]edit{{"if member.Learner {", "if member.Learner || descriptor.CountVoters() > minVoterCount {"}},
 		test{"testing/simulation", "TestGroupSurvivesLeaderFailureRightAfterRemoval"},

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
 )
@@ -126,5 +128,24 @@ func TestFailedTakeoversBackOff(t *testing.T) {
 		}
 		require.Equal(t, 4, attemptCount, "expected attempts after 0, 10, 30 and 70 s")
 		s.network.shouldDrop, s.node1.isDegraded = nil, false
+	})
+}
+
+// Under load a commit index waits for the next tick, so the new voter has not heard of its promotion when the transfer begins.
+func TestTransferRightAfterAPromotionTakesNoTimeout(t *testing.T) {
+	runScenario(t, 4, 3, func(t *testing.T, s *scenario) {
+		promoted := s.nodes[3]
+		s.commitMembershipChange(s.node1, addLearner, promoted)
+		s.waitUntilCaughtUp(stepTimeout, promoted)
+		s.network.maxDelay = 0 // Envelopes keep their order, as on one connection.
+		for startTime := s.now; s.now < startTime+5*replica.TickInterval; {
+			s.commitAppend(s.node1)
+		}
+		s.g.changeMembership(s.node1, promote, promoted.id, func(_ *pb.Descriptor, err *api.Error) {
+			require.Nil(t, err)
+			s.startTransfer(s.node1, promoted)
+		})
+		s.waitForLeader(replica.TickInterval, promoted)
+		s.commitAppend(promoted)
 	})
 }
