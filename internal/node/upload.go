@@ -14,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/peer/transfer"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
@@ -24,6 +25,8 @@ const (
 	majorityTimeout = 8 * time.Second
 	// sideWriteTimeout is how long one write or sync of a staged file may take. A follower's sync has as long.
 	sideWriteTimeout = 30 * time.Second
+	// returnedChunkCount bounds the memory of all readers that AppendOrReturn has returned (I8).
+	returnedChunkCount = 8
 )
 
 // Upload appends one record of up to maxRecordBytes: stage, then propose. The record takes
@@ -54,6 +57,12 @@ type Upload struct {
 
 // AppendFrom appends the record that source holds.
 func (a *appender) AppendFrom(ctx context.Context, header *api.UploadHeader, source io.Reader) (*api.AppendResponse, error) {
+	return a.AppendOrReturn(ctx, header, source, nil)
+}
+
+// AppendOrReturn is AppendFrom for a source that cannot be read again. If the leadership has moved during the transfer,
+// it passes the staged record to onRefusal, unless that is nil, before it fails. The caller must close that reader.
+func (a *appender) AppendOrReturn(ctx context.Context, header *api.UploadHeader, source io.Reader, onRefusal func(record io.ReadCloser)) (*api.AppendResponse, error) {
 	upload, err := a.BeginUpload(ctx, header)
 	if err != nil {
 		return nil, err
@@ -66,8 +75,30 @@ func (a *appender) AppendFrom(ctx context.Context, header *api.UploadHeader, sou
 		return nil, err
 	}
 	response, err := upload.Commit(ctx, nil)
-	upload.discardOnClose = upload.discardOnClose || (len(header.UploadId) == 0 && api.AsError(err).GetOutcome() == api.Outcome_OUTCOME_REFUSED)
+	failure := api.AsError(err)
+	if failure.GetOutcome() == api.Outcome_OUTCOME_REFUSED {
+		upload.discardOnClose = upload.discardOnClose || len(header.UploadId) == 0
+		if onRefusal != nil && upload.staged != nil && (failure.Code == api.Code_CODE_NOT_LEADER || failure.Code == api.Code_CODE_REPLICA_NOT_FOUND) {
+			if payload := a.files.Acquire(upload.target.GroupID, upload.staged.Manifest()); payload != nil {
+				onRefusal(a.openPayload(ctx, payload))
+			}
+		}
+	}
 	return response, err
+}
+
+// openPayload returns the bytes of a staged payload, and discards it once they are read or the reader is closed.
+func (a *appender) openPayload(ctx context.Context, payload *sidestore.Payload) io.ReadCloser {
+	reader, writer := io.Pipe()
+	go func() {
+		defer payload.Discard()
+		_, _ = writer.Write(nil) // Waits for the first Read, so that an upload holds no chunk before its admission.
+		writer.CloseWithError(payload.ReadChunks(ctx, a.returnedChunks, 0, len(payload.Manifest().ChunkChecksums), scheduler.ClassRead, func(_ int, chunk *sidestore.Chunk) error {
+			_, err := writer.Write(chunk.Bytes())
+			return err
+		}))
+	}()
+	return reader
 }
 
 // BeginUpload refuses an upload that cannot succeed before any of its bytes are sent.

@@ -44,6 +44,8 @@ type routedCall struct {
 	isRead bool
 	// isRedirected means that forward does not learn the other node's answer, so it can neither use nor correct router.leaders.
 	isRedirected bool
+	// actsAsEntry makes this node search for the leader even if another has forwarded the call.
+	actsAsEntry bool
 	// queueDuration is the part of electionTimeout that has passed before the call is routed.
 	queueDuration time.Duration
 	runLocally    func(groupID uint64) error
@@ -122,7 +124,7 @@ func (r *router) route(ctx context.Context, call *routedCall) error {
 		return err
 	}
 	startTime := time.Now().Add(-call.queueDuration)
-	if origin := getSession(ctx).origin; origin != nil {
+	if origin := getSession(ctx).origin; origin != nil && !call.actsAsEntry {
 		if origin.mayRelay {
 			if link := r.links.waitForLink(ctx, api.AsError(err).LeaderAddress); link != nil {
 				return call.forward(hop{link: link}, call.groupID)

@@ -37,6 +37,8 @@ type httpAppend struct {
 	prefix     []byte
 	isBuffered bool
 	readBytes  uint64
+	// returned is the whole record, if this node has staged it and has then lost the leadership.
+	returned io.ReadCloser
 	// idleError is set once a read has timed out.
 	idleError atomic.Pointer[api.Error]
 
@@ -79,7 +81,7 @@ func handleAppendRecord(c *call) error {
 		c.writer.Header().Set("Connection", "close")
 		return err
 	}
-	operation := routedOperation{attempt: a.attempt, bufferedBody: a.prefix}
+	operation := routedOperation{attempt: a.newAttempt(a), bufferedBody: a.prefix}
 	if !a.isBuffered {
 		operation.bufferedBody, operation.streamedBody = nil, a.prependPrefix(a)
 		if err := c.server.limits.uploads.acquire(); err != nil {
@@ -88,7 +90,15 @@ func handleAppendRecord(c *call) error {
 		defer c.server.limits.uploads.release()
 	}
 	getActiveCall(c.request.Context()).startHandling(requestHoldTimeout)
-	if err = c.route(operation); err != nil && !a.isBuffered {
+	err = c.route(operation)
+	// Only a change of the leader during an attempt repeats this.
+	for a.returned != nil {
+		record := a.returned
+		a.prefix, a.returned = nil, nil
+		err = c.route(routedOperation{attempt: a.newAttempt(record), streamedBody: record, isResent: true})
+		record.Close()
+	}
+	if err != nil && !a.isBuffered {
 		// A read of the body may have failed, or may still be pending and change the connection's deadline.
 		c.writer.Header().Set("Connection", "close")
 		a.limitPendingRead()
@@ -178,11 +188,15 @@ func (r *attemptReader) release() (isUnread bool) {
 	return !r.isConsumed
 }
 
-func (a *httpAppend) attempt(groupID uint64) error {
+// newAttempt takes the record's bytes after the prefix.
+func (a *httpAppend) newAttempt(source io.Reader) func(groupID uint64) error {
+	return func(groupID uint64) error { return a.attempt(groupID, &attemptReader{source: source}) }
+}
+
+func (a *httpAppend) attempt(groupID uint64, remainder *attemptReader) error {
 	a.header.GroupId = groupID
-	remainder := &attemptReader{source: a}
 	response, err := a.appendRecord(remainder)
-	if !remainder.release() && isReroutable(err) {
+	if isUnread := remainder.release(); a.returned != nil || (!isUnread && isReroutable(err)) {
 		// The remainder of a partly read body must not become a record.
 		return finalError{api.Refusedf(api.Code_CODE_UNAVAILABLE, "the upload to group %q failed: %v; send the record again", a.group, err)}
 	}
@@ -196,7 +210,7 @@ func (a *httpAppend) appendRecord(remainder io.Reader) (*api.AppendResponse, err
 	header := a.header
 	if !a.isBuffered {
 		startTime := time.Now()
-		response, err := a.node.AppendFrom(a.request.Context(), header, a.prependPrefix(remainder))
+		response, err := a.node.AppendOrReturn(a.request.Context(), header, a.prependPrefix(remainder), func(record io.ReadCloser) { a.returned = record })
 		// net/http cancels the context on the connection's EOF or read timeout, before Read can report it.
 		if err != nil && a.request.Context().Err() != nil && api.AsError(err).Outcome == api.Outcome_OUTCOME_REFUSED {
 			err = cmp.Or(a.idleError.Load(), api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "request body was cut off: the client closed the connection"))

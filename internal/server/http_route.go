@@ -37,6 +37,8 @@ type routedOperation struct {
 	streamedBody io.Reader
 	// isTail means that the response never finishes by itself, so a node that stops does not wait for it.
 	isTail bool
+	// isResent means that only this node has the body, so neither the client nor the entry node can try another.
+	isResent bool
 }
 
 // route runs operation here, or passes it to the node that can.
@@ -50,7 +52,8 @@ func (c *call) route(operation routedOperation) error {
 		group: c.group, groupID: c.groupID, runLocally: operation.attempt,
 		isRead: c.request.Method == http.MethodGet || c.request.Method == http.MethodHead,
 		// The source of a chunked body is usually a pipe, which the client cannot rewind to follow a redirect.
-		isRedirected: !mayProxy && c.request.ContentLength >= 0,
+		isRedirected: !mayProxy && c.request.ContentLength >= 0 && !operation.isResent,
+		actsAsEntry:  operation.isResent,
 	}
 	routed.forward = func(next hop, _ uint64) error {
 		switch {

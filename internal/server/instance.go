@@ -100,6 +100,7 @@ func (i *instance) stopGracefully() {
 	}
 
 	close(i.stopping)
+	i.waitForTransfers()
 	stopCtx, cancelStop := context.WithTimeout(context.Background(), stopTimeout)
 	defer cancelStop()
 	timer := time.AfterFunc(stopTimeout, i.grpcServer.Stop)
@@ -107,6 +108,23 @@ func (i *instance) stopGracefully() {
 	i.grpcServer.GracefulStop()
 	if err := i.server.httpServer.Shutdown(stopCtx); err != nil {
 		logger.Warn("stopping with requests still running", "timeout", stopTimeout)
+	}
+}
+
+// waitForTransfers lets long HTTP requests finish, which their clients cannot resume. The node serves
+// meanwhile, because one that has forwarded such a request ends it when its probes of this node fail.
+func (i *instance) waitForTransfers() {
+	var previous map[*activeCall]bool
+	for deadline := time.Now().Add(transferTimeout); time.Now().Before(deadline); time.Sleep(transferPollInterval) {
+		current, hasLongCall := map[*activeCall]bool{}, false
+		for _, call := range i.server.clientMemory.listCalls() {
+			if !call.caller.isGRPC {
+				current[call], hasLongCall = true, hasLongCall || previous == nil || previous[call]
+			}
+		}
+		if previous = current; !hasLongCall {
+			return
+		}
 	}
 }
 

@@ -32,7 +32,10 @@ import (
 const (
 	// drainTimeout bounds the transfer of leaderships before a graceful stop.
 	drainTimeout = 5 * time.Second
-	// stopTimeout bounds the wait for running requests after that.
+	// transferTimeout bounds the wait for HTTP requests that last longer than transferPollInterval.
+	transferTimeout      = 25 * time.Second
+	transferPollInterval = 100 * time.Millisecond
+	// stopTimeout bounds the wait for the other requests after that.
 	stopTimeout = 5 * time.Second
 	// exitTimeout bounds a whole stop, because disk I/O that hangs cannot be cancelled.
 	exitTimeout = 40 * time.Second
