@@ -4,27 +4,36 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 )
 
-// query sends one CheckImport request, and updates limits. An empty request proves that the group has a leader and a majority.
-func (g *groupPlan) query(ctx context.Context, request *api.CheckImportRequest) (response *api.CheckImportResponse, err error) {
+// query sends CheckImport requests concurrently, and updates limits. An empty request proves that the group has a leader and a majority.
+func (g *groupPlan) query(ctx context.Context, requests ...*api.CheckImportRequest) ([]*api.CheckImportResponse, error) {
 	if err := cmp.Or(g.resolveGroup(ctx), g.queryRefusal); err != nil {
 		return nil, err
 	}
-	err = g.callWithQueryTimeout(ctx, func(ctx context.Context) (err error) {
+	responses, errs := make([]*api.CheckImportResponse, len(requests)), make([]error, len(requests))
+	err := g.callWithQueryTimeout(ctx, func(ctx context.Context) error {
 		ctx, cancel := g.group.watchLeader(ctx)
 		defer cancel()
-		response, err = g.callCheckImport(ctx, g.router, request)
-		return err
+		var calls sync.WaitGroup
+		for index := 1; index < len(requests); index++ {
+			calls.Go(func() {
+				responses[index], errs[index] = g.callCheckImport(ctx, g.group.newFailFastRouter(), requests[index])
+			})
+		}
+		responses[0], errs[0] = g.callCheckImport(ctx, g.router, requests[0])
+		calls.Wait()
+		return cmp.Or(errs...)
 	})
 	if err == nil {
-		g.limits = newGroupLimits(response)
+		g.limits = newGroupLimits(responses[0])
 	}
-	return response, err
+	return responses, err
 }
 
 // callWithQueryTimeout bounds the time for which an unavailable group occupies one of the maxGroupChecks.

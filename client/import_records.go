@@ -9,6 +9,9 @@ import (
 	"github.com/milvale/sidelog/internal/importer"
 )
 
+// maxConcurrentQueries bounds the requests of one group, so that a group with most of the files does not wait for each round trip.
+const maxConcurrentQueries = 8
+
 // recordSet holds the records of one group and job that a check has fetched. The responses are from
 // different moments, which is safe: each record takes part in the verdicts of all files, and the leader
 // refuses an append because of any record at or after checkedOffset.
@@ -19,7 +22,7 @@ type recordSet struct {
 	byOffset map[uint64]*api.ImportRecord
 	// sentLookups keeps the files that share a name or a digest from fetching its records once each.
 	sentLookups map[lookupKey]bool
-	// checkedOffset is nil before the first response.
+	// checkedOffset is the lowest of all responses, and nil before the first response.
 	checkedOffset *uint64
 	// otherRunsEndOffset follows the last of the records that this run has not saved.
 	otherRunsEndOffset uint64
@@ -49,44 +52,49 @@ func (f *checkedFile) getDigest() []byte {
 // fetchMatches gets the records that steps 1 to 3 of the rule need. While the import
 // keeps finding new files, the requests also have their lookups, which saves a round trip.
 func (s *recordSet) fetchMatches(ctx context.Context, files []*checkedFile) error {
-	for chunk := range slices.Chunk(files, api.MaxImportQueries) {
-		if _, err := s.fetchChunk(ctx, chunk, !s.plan.expectsSavedFiles.Load()); err != nil {
+	// The first request finds the leader for the others.
+	for batchSize := api.MaxImportQueries; len(files) > 0; batchSize = maxConcurrentQueries * api.MaxImportQueries {
+		batch := files[:min(batchSize, len(files))]
+		if err := s.fetchBatch(ctx, batch, !s.plan.expectsSavedFiles.Load()); err != nil {
 			return err
 		}
-		s.plan.expectsSavedFiles.Store(!slices.ContainsFunc(chunk, func(f *checkedFile) bool { return len(f.matches) == 0 }))
+		s.plan.expectsSavedFiles.Store(!slices.ContainsFunc(batch, func(f *checkedFile) bool { return len(f.matches) == 0 }))
+		files = files[len(batch):]
 	}
 	return nil
 }
 
 // fetchCandidates gets the records that step 4 needs, and reports whether it has found any.
 func (s *recordSet) fetchCandidates(ctx context.Context, files []*checkedFile) (hasNewRecords bool, err error) {
-	for chunk := range slices.Chunk(files, api.MaxImportQueries) {
-		hasRecords, err := s.fetchChunk(ctx, chunk, true)
-		if err != nil {
+	recordCount := len(s.records)
+	for batch := range slices.Chunk(files, maxConcurrentQueries*api.MaxImportQueries) {
+		if err := s.fetchBatch(ctx, batch, true); err != nil {
 			return false, err
 		}
-		hasNewRecords = hasNewRecords || hasRecords
 	}
-	return hasNewRecords, nil
+	return len(s.records) > recordCount, nil
 }
 
-// fetchChunk sends the queries and lookups of files that it has not sent before.
-func (s *recordSet) fetchChunk(ctx context.Context, files []*checkedFile, sendsLookups bool) (hasNewRecords bool, err error) {
-	request, recordCount := &api.CheckImportRequest{}, len(s.records)
+// fetchBatch sends the queries and lookups of files that it has not sent before.
+func (s *recordSet) fetchBatch(ctx context.Context, files []*checkedFile, sendsLookups bool) error {
+	var requests []*api.CheckImportRequest
 	var queried []*checkedFile
-	for _, file := range files {
-		// Only the digest finds a record of cluster version 1.
-		if digest := file.getDigest(); !file.isQueried || !bytes.Equal(digest, file.queriedDigest) {
-			query := file.buildQuery()
-			query.Digest, file.isQueried, file.queriedDigest = digest, true, digest
-			queried, request.Files = append(queried, file), append(request.Files, query)
+	for chunk := range slices.Chunk(files, api.MaxImportQueries) {
+		request := &api.CheckImportRequest{}
+		for _, file := range chunk {
+			// Only the digest finds a record of cluster version 1.
+			if digest := file.getDigest(); !file.isQueried || !bytes.Equal(digest, file.queriedDigest) {
+				query := file.buildQuery()
+				query.Digest, file.isQueried, file.queriedDigest = digest, true, digest
+				queried, request.Files = append(queried, file), append(request.Files, query)
+			}
+			if sendsLookups {
+				s.addLookups(request, file)
+			}
 		}
-		if sendsLookups {
-			s.addLookups(request, file)
-		}
+		requests = append(requests, request)
 	}
-	err = s.send(ctx, request, queried)
-	return len(s.records) > recordCount, err
+	return s.send(ctx, queried, requests...)
 }
 
 func (s *recordSet) addLookups(request *api.CheckImportRequest, file *checkedFile) {
@@ -122,33 +130,40 @@ func (s *recordSet) fetchVerdictRecords(ctx context.Context, files []*checkedFil
 			query.File = &api.ImportFile{Name: file.identity.Name, Source: file.identity.Source, CorrectsOffset: &file.verdict.Record.Offset}
 			request.Files = append(request.Files, query)
 		}
-		if err := s.send(ctx, request, chunk); err != nil {
+		if err := s.send(ctx, chunk, request); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// send adds the records of all pages of request. queried holds the files of its queries.
-func (s *recordSet) send(ctx context.Context, request *api.CheckImportRequest, queried []*checkedFile) error {
-	request.RenewsRecords = len(queried) > 0 && !s.plan.isDryRun
-	for len(request.Files)+len(request.Lookups) > 0 {
-		response, err := s.plan.query(ctx, request)
+// send adds the records of all pages of requests. queried holds the files of their queries, in order.
+func (s *recordSet) send(ctx context.Context, queried []*checkedFile, requests ...*api.CheckImportRequest) error {
+	for {
+		requests = slices.DeleteFunc(requests, func(request *api.CheckImportRequest) bool { return len(request.Files)+len(request.Lookups) == 0 })
+		if len(requests) == 0 {
+			return nil
+		}
+		for _, request := range requests {
+			request.RenewsRecords = len(request.Files) > 0 && !s.plan.isDryRun
+		}
+		responses, err := s.plan.query(ctx, requests...)
 		if err != nil {
 			return err
 		}
-		if s.checkedOffset == nil {
-			s.checkedOffset = new(getCheckedOffset(response.Status))
+		for index, response := range responses {
+			if offset := getCheckedOffset(response.Status); s.checkedOffset == nil || offset < *s.checkedOffset {
+				s.checkedOffset = &offset
+			}
+			for _, check := range response.Files {
+				queried[0].matches, queried = check.Matches, queried[1:]
+				s.addRecords(check.Matches)
+			}
+			s.addRecords(response.Candidates)
+			requests[index] = &api.CheckImportRequest{Lookups: response.RemainingLookups}
 		}
-		for index, check := range response.Files {
-			queried[index].matches = check.Matches
-			s.addRecords(check.Matches)
-		}
-		s.addRecords(response.Candidates)
 		s.plan.reportCheck(s.plan.checkCount == 1)
-		request = &api.CheckImportRequest{Lookups: response.RemainingLookups}
 	}
-	return nil
 }
 
 // getCheckedOffset returns the offset below which the group has all of its import records.

@@ -65,5 +65,10 @@ command, three alternating runs each.
 
 The figures cover the leader's changes too. The status is slower by design: it reads all 115,000 sources (1.1 GiB), where a8ff57eb trusted their inodes and times.
 
+I took that for the whole cause, which was wrong. With the sources absent, on a noisier host, 16aa4e4a took 6.4, 4.7 and 4.1 s against 2.0, 1.6 and 2.5 s.
+The largest group's 28,750 files needed 450 requests in a row, where a8ff57eb read pages of keys. A group now has up to 8 requests in flight. Only measured on a shared
+machine (load 26), two alternating runs against one cluster: 3.9 and 3.4 s before, 2.7 and 2.2 s after, and 1.7 and 1.7 s for the command of a8ff57eb.
+The rest is not profiled; the status now resolves the links of every directory, and builds a query for every file.
+
 A rolling upgrade of 3 nodes of a8ff57eb, with one earlier and two new importers running on the same 8,000 files, of which 4,000 were saved: the new ones
 waited for version 5, all three ended with exit code 0, and they saved 2,392, 1,220 and 388 files, so each once.
