@@ -93,9 +93,12 @@ func (r *resolver) queryNodes(nodes []*node, current *lookup) {
 	for nodeCount := 1; len(nodes) > 0 && len(names) > 0; nodeCount = min(2*nodeCount, len(nodes)) {
 		var requests sync.WaitGroup
 		for _, target := range nodes[:nodeCount] {
-			for chunk := range slices.Chunk(names, maxNamesPerRequest) {
-				requests.Go(func() { r.queryNode(target, chunk, current) })
-			}
+			requests.Go(func() {
+				var err error
+				for chunk := range slices.Chunk(names, maxNamesPerRequest) {
+					err = r.queryNode(target, chunk, current, err)
+				}
+			})
 		}
 		requests.Wait()
 		nodes = nodes[nodeCount:]
@@ -103,15 +106,19 @@ func (r *resolver) queryNodes(nodes []*node, current *lookup) {
 	}
 }
 
-func (r *resolver) queryNode(target *node, names []string, current *lookup) {
+// queryNode asks target, unless err, the failure of its previous request, is set. A node answers large requests
+// one at a time, so concurrent ones would only use up each other's timeout.
+func (r *resolver) queryNode(target *node, names []string, current *lookup, err error) error {
 	ctx, cancel := context.WithTimeout(r.client.lifetime, lookupTimeout)
 	defer cancel()
 	var response *api.Routes
-	err := runAttempt(ctx, r.client.newAnyNodeRouter(), target, func(ctx context.Context, target *node) (err error) {
-		response, err = invoke(ctx, target, controlConnection, api.NewClusterClient, api.ClusterClient.ResolveGroups,
-			&api.ResolveGroupsRequest{Groups: names})
-		return err
-	})
+	if err == nil {
+		err = runAttempt(ctx, r.client.newAnyNodeRouter(), target, func(ctx context.Context, target *node) (err error) {
+			response, err = invoke(ctx, target, controlConnection, api.NewClusterClient, api.ClusterClient.ResolveGroups,
+				&api.ResolveGroupsRequest{Groups: names})
+			return err
+		})
+	}
 	if err != nil {
 		target.checkLiveness()
 	} else if len(response.Routes) != len(names) {
@@ -131,6 +138,7 @@ func (r *resolver) queryNode(target *node, names []string, current *lookup) {
 			current.routes[name] = route
 		}
 	}
+	return err
 }
 
 // findLookupRejection is findLastingRejection for lookups, which try every seed. failure is the latest one, or nil.

@@ -128,16 +128,21 @@ func (s *Service) readPage(ctx context.Context, consistency api.Consistency) (is
 
 // applyRecord applies the record at nextOffset.
 func (s *Service) applyRecord(mutation *metapb.Mutation, sizeBytes int, isSnapshot bool) {
+	var snapshot *catalog.Catalog
+	if isSnapshot { // It is too large to apply under the lock.
+		snapshot = catalog.New()
+		snapshot.Apply(mutation)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.replayCost += recordCost + sizeBytes
 	if isSnapshot {
-		s.catalog, s.replayCost = catalog.New(), 0
+		s.catalog, s.replayCost = snapshot, 0
 		s.changes.recordSnapshot(s.nextOffset + 1)
 	} else {
 		s.changes.recordMutation(s.catalog, mutation, s.nextOffset+1)
+		s.catalog.Apply(mutation)
 	}
-	s.catalog.Apply(mutation)
 	s.nextOffset++
 	s.changes.recordVersionTime()
 }

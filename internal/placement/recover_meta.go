@@ -40,8 +40,8 @@ const (
 func (s *Service) getGeneration() uint64 { return s.getRecoveryID().generation }
 
 func (s *Service) getRecoveryID() metaRecoveryID {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.roleMu.Lock()
+	defer s.roleMu.Unlock()
 	return s.recoveryID
 }
 
@@ -70,8 +70,8 @@ func (s *Service) observeGeneration(ctx context.Context, clusterID uint64, id me
 		return fmt.Errorf("remove the meta replica of a generation below %d: %w", id.generation, err)
 	}
 	s.logger.Warn("the meta group was recovered", "generation", id.generation)
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.roleMu.Lock()
+	defer s.roleMu.Unlock()
 	s.recoveryID = parseMetaRecoveryID(max(s.recoveryID.getTombstone(), id.getTombstone()))
 	return nil
 }

@@ -79,9 +79,12 @@ type Service struct {
 	// namesChecked is closed by runNameCheck.
 	namesChecked chan struct{}
 	// lastVerification holds the counts of the verifications that a meta leader has last sent.
-	lastVerification atomic.Pointer[api.VerificationStatus]
-	overview         overviewState
-	formerGroups     formerGroupState
+	lastVerification   atomic.Pointer[api.VerificationStatus]
+	overview           overviewState
+	formerGroups       formerGroupState
+	incompatibilityLog sync.Once
+	// Large lookups take turns to ask the meta leader, and to read the catalog.
+	forwardGate, catalogGate lookupGate
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -89,7 +92,7 @@ type Service struct {
 	// wakeReporter and wakeMetaLog cut the current pause of their loop short.
 	wakeReporter, wakeMetaLog chan struct{}
 
-	// mu guards the fields below and the leader's state. It is never held during I/O.
+	// mu guards the catalog's fields and the leader's state. It is never held during I/O.
 	mu      sync.Mutex
 	catalog *catalog.Catalog
 	// nextOffset is the meta group's first record that catalog does not reflect.
@@ -97,10 +100,12 @@ type Service struct {
 	changes    changeTable
 	// replayCost estimates the work of reading the records after the last snapshot.
 	replayCost int
-	leader     *leader // nil unless this node runs the controller
+
+	// roleMu guards the next two fields. Probes read them, and must not wait for the controller.
+	roleMu sync.Mutex
+	leader *leader // nil unless this node runs the controller
 	// recoveryID has the newest generation of the meta group that this node knows.
-	recoveryID         metaRecoveryID
-	incompatibilityLog sync.Once
+	recoveryID metaRecoveryID
 }
 
 // Start starts the service. A node without a cluster keeps trying to join one.
@@ -122,6 +127,8 @@ func Start(config Config) (*Service, error) {
 		namesChecked: make(chan struct{}),
 		wakeReporter: make(chan struct{}, 1),
 		wakeMetaLog:  make(chan struct{}, 1),
+		forwardGate:  make(lookupGate, 1),
+		catalogGate:  make(lookupGate, 1),
 		catalog:      catalog.New(),
 	}
 	s.overview.surveyor = overview.NewSurveyor(config.Node, config.Address, config.CountRequests)

@@ -121,6 +121,7 @@ func (c *Controller) completeRemoval(s *store, action *metapb.Action, result *me
 
 func (c *Controller) completeGroupAction(s *store, g *group, action *metapb.Action, result *metapb.ActionResult) {
 	failure := result.Error
+	c.detach(g)
 	switch action.Kind {
 	case metapb.Action_KIND_CREATE:
 		bit := g.getMemberBit(s.record.Id)

@@ -183,17 +183,17 @@ func (b balancer) balanceLeaderCounts() {
 		return
 	}
 	receivedCounts := map[*store]int{}
-	for _, g := range b.sweepOrder {
+	hasReceiver := func(g *group) bool {
 		leader := b.stores[g.leader]
 		// A store that lacks leaders itself gives up none.
 		if leader == nil || g.id == catalog.MetaGroupID || leader.weighLeaderCount(0) < b.mean.leaderCount-tolerance {
-			continue
+			return false
 		}
 		receiver := b.findColdReceiver(g)
-		if receiver == nil || leader.weighLeaderCount(0)-receiver.weighLeaderCount(1) <= tolerance {
-			continue
-		}
-		if receivedCounts[receiver] < quota && b.fitsWriteLoad(g, receiver) && b.fitsLeaderLoad(g, receiver) && b.CanMove(g.id, false) {
+		return receiver != nil && leader.weighLeaderCount(0)-receiver.weighLeaderCount(1) > tolerance && receivedCounts[receiver] < quota && b.isStable(g)
+	}
+	for g := range b.selectGroups(hasReceiver) {
+		if receiver := b.findColdReceiver(g); b.fitsWriteLoad(g, receiver) && b.fitsLeaderLoad(g, receiver) && b.CanMove(g.id, false) {
 			receivedCounts[receiver]++
 			b.transferLeader(g, receiver)
 		}
@@ -221,7 +221,8 @@ func (b balancer) canTakeColdLeader(s *store) bool {
 
 func (b balancer) transferLeader(g *group, receiver *store) {
 	b.stores[g.leader].removeLeader(g)
-	receiver.addLeader(g)
+	receiver.addLeaders(g.getUsage())
+	b.detach(g)
 	g.nextTransferTime = b.now.Add(transferCooldown)
 	b.actions.sendToLeader(g, &metapb.Action{Kind: metapb.Action_KIND_TRANSFER_LEADER, StoreId: receiver.record.Id})
 }
@@ -237,8 +238,8 @@ func (b balancer) shedLeader(s *store) {
 	var bestGroup *group
 	var bestReceiver *store
 	bestGain := int64(s.leaderLoad / 100)
-	for _, g := range b.groupsByName {
-		if g.leader != s.record.Id || !b.isMovable(g) {
+	for g := range b.selectGroups(func(g *group) bool { return g.leader == s.record.Id && g.isWritten() }) {
+		if g.id == catalog.MetaGroupID || !b.isMovable(g) {
 			continue
 		}
 		for _, storeID := range g.target {
@@ -264,8 +265,8 @@ func (b balancer) shedReplica(s *store) {
 	}
 	var bestGroup *group
 	bestGain := int64(s.replicaLoad / 20)
-	for _, g := range b.groupsByName {
-		if !slices.Contains(g.target, s.record.Id) || slices.Contains(g.target, coolest.record.Id) {
+	for g := range b.selectGroups(func(g *group) bool { return g.isWritten() && slices.Contains(g.target, s.record.Id) }) {
+		if g.id == catalog.MetaGroupID || slices.Contains(g.target, coolest.record.Id) {
 			continue
 		}
 		if gain := computeGain(g.load, s.replicaLoad, coolest.replicaLoad); gain > bestGain && b.FitsDisk(g.id, coolest.record.Id, false) && b.isMovable(g) {

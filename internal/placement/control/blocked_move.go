@@ -79,7 +79,7 @@ func (c *Controller) hasIntactVoter(g *group) bool {
 
 // countBlockedMoves returns how many of the unfinished moves from donor may never free its space.
 func (c *Controller) countBlockedMoves(donor *store) (count int) {
-	for _, g := range c.sweepOrder {
+	for _, g := range c.individuals {
 		if g.isOnTarget || g.config.FindStore(donor.record.Id) == nil || slices.Contains(g.target, donor.record.Id) {
 			continue
 		}

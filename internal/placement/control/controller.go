@@ -44,9 +44,11 @@ type group struct {
 	// isRecorded is true if the catalog has config.
 	isRecorded bool
 	isDeleted  bool
+	// cohort is nil for an individual. See cohortTable.detach before changing a group that may have one.
+	cohort      *cohort
+	cohortIndex int
 
-	// Derived from config and target by refreshGroup, so that a sweep reads no
-	// memory of a settled group beyond this struct.
+	// Derived from config and target by refreshGroup.
 	targetStores [allocator.MaxReplicaCount]*store
 	isOnTarget   bool  // the members are exactly the target's voters
 	allHolders   uint8 // holders once all replicas exist; 0 after a membership change
@@ -143,7 +145,7 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		},
 		groupTable: groupTable{
 			groups: make(map[uint64]*group, len(committed.Groups)), groupsByName: make(map[string]*group, len(committed.Groups)),
-			nextGroupID:          nextGroupID,
+			cohortTable: cohortTable{cohortsByKey: map[cohortKey]*cohort{}}, nextGroupID: nextGroupID,
 			replacedInheritedIDs: map[uint64]bool{},
 			successors:           map[uint64]*group{}, reservedIDs: map[uint64]bool{}, deletedInheritedIDs: maps.Clone(committed.DeletedInheritedIDs),
 		},
@@ -222,10 +224,10 @@ func (c *Controller) Plan(now time.Time) Plan {
 // controller cannot tell live stores from dead ones.
 func (t *timeline) IsWarm() bool { return t.warm }
 
-// sweep visits every group. It finds the work that no event announces, such as
-// that caused by a store's silence.
+// sweep finds the work that no event announces, such as that caused by a store's silence.
 func (c *Controller) sweep() {
 	c.refreshStores()
+	c.formCohorts(c.now)
 	if !c.warm {
 		return
 	}
@@ -235,21 +237,25 @@ func (c *Controller) sweep() {
 	}
 	c.resizeMetaGroup()
 	c.predecessors.releasePredecessors(&c.storeTable)
-	c.sweepOrder = slices.DeleteFunc(c.sweepOrder, func(g *group) bool { return g.isDeleted })
-	for _, g := range c.sweepOrder {
+	for g := range c.selectGroups(c.needsRepair) {
+		c.detach(g)
+	}
+	for _, g := range c.individuals {
 		g.releaseFinishedCopy()
 		g.addPlannedBytes()
 	}
 	waitingGroups := c.planDecommissionings()
-	for _, g := range c.sweepOrder {
+	for _, g := range c.individuals {
 		c.completeTarget(g)
 		if !waitingGroups[g] {
 			c.repairTarget(g)
 		}
-		c.countGroup(g)
-		if !g.delayed && !g.isSettled() {
+		if !g.delayed && g.needsReconciling() {
 			c.queue.enqueue(g)
 		}
+	}
+	for g, total := range c.listRepresentatives() {
+		c.countGroups(g, total)
 	}
 	for _, s := range c.stores {
 		s.isComplete = true
@@ -261,7 +267,7 @@ func (c *Controller) sweep() {
 func (c *Controller) addGroup(config *pb.Descriptor, target []uint64) *group {
 	g := &group{id: config.GroupId, config: config, target: target, isRecorded: true}
 	c.refreshGroup(g)
-	c.groups[g.id], c.sweepOrder = g, append(c.sweepOrder, g)
+	c.groups[g.id], c.individuals = g, append(c.individuals, g)
 	if g.id != catalog.MetaGroupID {
 		c.groupsByName[config.Name] = g
 		c.allocator.Assign(g.id, target)
@@ -270,6 +276,7 @@ func (c *Controller) addGroup(config *pb.Descriptor, target []uint64) *group {
 }
 
 func (c *Controller) setTarget(g *group, target []uint64) {
+	c.detach(g)
 	g.subtractPlannedBytes()
 	g.target = target
 	c.refreshGroup(g)
@@ -283,6 +290,7 @@ func (c *Controller) setTarget(g *group, target []uint64) {
 
 func (c *Controller) refreshGroup(g *group) {
 	g.isOnTarget = len(g.config.Members) == len(g.target)
+	clear(g.targetStores[:])
 	for i, storeID := range g.target {
 		g.targetStores[i] = c.getOrAddStore(storeID)
 		g.isOnTarget = g.isOnTarget && catalog.IsVoter(g.config, storeID)
@@ -295,9 +303,28 @@ func (c *Controller) refreshGroup(g *group) {
 
 func (g *group) getTargetStores() []*store { return g.targetStores[:len(g.target)] }
 
-// isSettled reports whether reconcile has nothing to do.
+// hasSettledConfig reports whether reconcile has nothing to do but create initial replicas.
+func (g *group) hasSettledConfig() bool {
+	return g.isOnTarget && g.isRecorded && g.late == nil && g.campaignDeadline.IsZero()
+}
+
+// isSettled reports whether reconcile has nothing to do, whichever stores are live.
 func (g *group) isSettled() bool {
-	return g.isOnTarget && g.isRecorded && g.holders&g.allHolders == g.allHolders && g.late == nil && g.campaignDeadline.IsZero()
+	return g.hasSettledConfig() && g.holders&g.allHolders == g.allHolders
+}
+
+// needsReconciling is false while the group only awaits the reports of its initial replicas, as all do under a new controller.
+func (g *group) needsReconciling() bool {
+	return !g.hasSettledConfig() || (!g.isSettled() && slices.ContainsFunc(g.getTargetStores(), func(s *store) bool {
+		return s.live && g.holders&g.getMemberBit(s.record.Id) == 0
+	}))
+}
+
+// needsRepair reports whether the sweep must treat the groups in the cohort of g one by one.
+func (c *Controller) needsRepair(g *group) bool {
+	return g.cohort != nil && (g.needsReconciling() || slices.ContainsFunc(g.getTargetStores(), func(s *store) bool {
+		return s.record.SuccessorId != 0 || c.needsReplacement(g, s)
+	}))
 }
 
 func (c *Controller) takeMutations() []*metapb.Mutation {

@@ -24,10 +24,10 @@ type packedReplica struct {
 
 // listLeavingReplicas returns the replicas that the targets still assign to leaving.
 func (c *Controller) listLeavingReplicas(leaving *store) (replicas []packedReplica) {
-	for _, g := range c.sweepOrder {
-		if !g.isDeleted && g.id != catalog.MetaGroupID && slices.Contains(g.getTargetStores(), leaving) {
-			replicas = append(replicas, packedReplica{group: g, leaving: leaving, formerTarget: g.target})
-		}
+	for g := range c.selectGroups(func(g *group) bool {
+		return g.id != catalog.MetaGroupID && slices.Contains(g.getTargetStores(), leaving)
+	}) {
+		replicas = append(replicas, packedReplica{group: g, leaving: leaving, formerTarget: g.target})
 	}
 	return replicas
 }

@@ -161,10 +161,7 @@ func (b balancer) evacuateLeaders() {
 			quotas[storeID] = maxEvacuationCount
 		}
 	}
-	for _, g := range b.sweepOrder {
-		if quotas[g.leader] == 0 || g.id == catalog.MetaGroupID {
-			continue
-		}
+	for g := range b.selectGroups(func(g *group) bool { return quotas[g.leader] > 0 && g.id != catalog.MetaGroupID }) {
 		isUnsuitable := func(s *store) bool { return !s.isPreferred() || !b.canTransfer(g, s) }
 		if receiver := chooseLeader(slices.DeleteFunc(slices.Clone(g.getTargetStores()), isUnsuitable)); receiver != nil {
 			quotas[g.leader]--
@@ -187,17 +184,9 @@ func (b balancer) balanceDisks() {
 	if len(donors) == 0 || len(receivers) == 0 {
 		return
 	}
-	groupsByStore := map[*store][]*group{}
-	for _, g := range b.sweepOrder {
-		for _, s := range g.getTargetStores() {
-			if (s.blocksImports() || (s.disk.isFilling() && g.sizeBytes > 0)) && g.id != catalog.MetaGroupID {
-				groupsByStore[s] = append(groupsByStore[s], g)
-			}
-		}
-	}
 	slices.SortFunc(donors, compareUtilization)
 	for _, donor := range slices.Backward(donors) {
-		b.shedBytes(donor, groupsByStore[donor], receivers)
+		b.shedBytes(donor, receivers)
 	}
 }
 
@@ -205,9 +194,11 @@ func compareUtilization(x, y *store) int {
 	return cmp.Or(cmp.Compare(x.getUtilization(0), y.getUtilization(0)), cmp.Compare(x.record.Id, y.record.Id))
 }
 
-// shedBytes moves donor's replicas of groups, the largest first.
-func (b balancer) shedBytes(donor *store, groups []*group, receivers []*store) {
-	slices.SortStableFunc(groups, func(x, y *group) int { return cmp.Compare(y.sizeBytes, x.sizeBytes) })
+// shedBytes moves donor's replicas, the largest first.
+func (b balancer) shedBytes(donor *store, receivers []*store) {
+	groups := slices.Collect(b.selectGroups(func(g *group) bool { return g.id != catalog.MetaGroupID && slices.Contains(g.getTargetStores(), donor) }))
+	groups = slices.DeleteFunc(groups, func(g *group) bool { return g.sizeBytes == 0 && !donor.blocksImports() })
+	slices.SortFunc(groups, func(x, y *group) int { return cmp.Or(cmp.Compare(y.sizeBytes, x.sizeBytes), cmp.Compare(x.id, y.id)) })
 	slices.SortFunc(receivers, compareUtilization)
 	moveCount, searchCount, blockedCount := 0, 0, b.countBlockedMoves(donor)
 	failures := failedSearches{}

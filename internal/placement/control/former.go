@@ -32,7 +32,7 @@ func (c *Controller) retireFormerStore(formerID uint64, s *store) *metapb.Discar
 		c.markLost(former, s)
 	}
 	// A recovery has deleted the group that listed the former store, and its successor has too few copies yet (I13).
-	for _, g := range c.groups {
+	for g := range c.listRepresentatives() {
 		if g.needsFormerCopiesOn(s) {
 			return nil
 		}

@@ -9,9 +9,7 @@ import (
 type groupTable struct {
 	groups       map[uint64]*group
 	groupsByName map[string]*group // user groups only
-	// sweepOrder lists the groups in allocation order, which a sweep reads several times
-	// faster than a map's order. The next sweep drops the deleted ones.
-	sweepOrder []*group
+	cohortTable
 
 	nextGroupID uint64
 	// reservedIDs holds the IDs of the groups that a running recovery is building.
@@ -101,7 +99,7 @@ func (t *groupTable) isDisplacedOnAdoption(replica *pb.ReplicaSummary) bool {
 func (t *groupTable) hasLostName(replica *pb.ReplicaSummary) bool {
 	config := replica.GetGroup()
 	if g := t.groups[config.GetGroupId()]; g != nil {
-		return config.Name != config.GetDisplacedName() && pb.ParseDisplacedName(g.config.Name) == g.id
+		return pb.ParseDisplacedName(g.config.Name) == g.id && config.Name != config.GetDisplacedName()
 	}
 	return t.IsDeleted(config.GetGroupId()) && !replica.Deleted && config.Name != config.GetDisplacedName()
 }

@@ -16,6 +16,7 @@ import (
 
 const (
 	maxListedGroups = 20
+	maxSeverity     = 4
 	// healthCountInterval is the longest time between two countings of the unhealthy groups.
 	healthCountInterval = 5 * time.Second
 	// handoverTimeout is how long a group counts as led while its next leader's first report is due.
@@ -147,10 +148,12 @@ func (h *healthTracker) isKnown() bool {
 		return true
 	}
 	isUnconfirmed := func(entry *pb.MemberProblem) bool { return entry.Problem == pb.Problem_PROBLEM_UNCONFIRMED }
-	return !slices.ContainsFunc(h.groupTable.sweepOrder, func(g *group) bool {
-		isAwaited := !g.observed.isKnown || slices.ContainsFunc(g.observed.problems, isUnconfirmed)
-		return isAwaited && !g.isDeleted && h.countLive(g.target) == len(g.target)
-	})
+	for g := range h.groupTable.listRepresentatives() {
+		if (!g.observed.isKnown || slices.ContainsFunc(g.observed.problems, isUnconfirmed)) && h.countLive(g.target) == len(g.target) {
+			return false
+		}
+	}
+	return true
 }
 
 // finding is a group's health and zone spread.
@@ -179,7 +182,7 @@ func (h *healthTracker) inspectGroup(g *group) finding {
 func (f finding) getSeverity() int {
 	switch {
 	case f.IsUnavailable():
-		return 4
+		return maxSeverity
 	case f.IsUnderReplicated():
 		return 3
 	case !f.IsHealthy() || f.crowdedCount > 0:
@@ -208,53 +211,67 @@ func (h *healthTracker) describeFinding(f finding) *api.GroupHealth {
 	}
 }
 
-// refreshCounts updates healthCounts, and returns the worst user groups in order.
-func (h *healthTracker) refreshCounts() (worst []finding) {
+// refreshCounts updates healthCounts, and returns the representatives of the user groups that need attention, by severity.
+func (h *healthTracker) refreshCounts() (unhealthy [maxSeverity + 1][]*group) {
 	counts := &api.ClusterStatus{GroupCount: uint64(len(h.groupTable.groupsByName))}
-	compare := func(a, b finding) int {
-		return cmp.Or(cmp.Compare(b.getSeverity(), a.getSeverity()), cmp.Compare(a.Config.Name, b.Config.Name))
-	}
-	for _, g := range h.groupTable.sweepOrder {
-		if g.isDeleted {
-			continue
-		}
-		f := h.inspectGroup(g)
+	h.groupTable.formCohorts(h.now)
+	for g, total := range h.groupTable.listRepresentatives() {
+		f, count := h.inspectGroup(g), uint64(total.groupCount)
 		if g.id == catalog.MetaGroupID {
 			counts.MetaGroup = h.describeFinding(f)
 			continue
 		}
-		if f.getSeverity() == 0 {
+		severity := f.getSeverity()
+		if severity == 0 {
 			continue
 		}
+		unhealthy[severity] = append(unhealthy[severity], g)
 		if f.IsUnavailable() {
-			counts.UnavailableGroupCount++
+			counts.UnavailableGroupCount += count
 		}
 		if f.isUnknown {
-			counts.UnknownGroupCount++
+			counts.UnknownGroupCount += count
 		}
 		if f.IsUnderReplicated() {
-			counts.UnderReplicatedGroupCount++
+			counts.UnderReplicatedGroupCount += count
 		}
 		if f.crowdedCount > 0 {
-			counts.ZoneViolationGroupCount++
-		}
-		if index, _ := slices.BinarySearchFunc(worst, f, compare); index < maxListedGroups {
-			worst = slices.Insert(worst[:min(len(worst), maxListedGroups-1)], index, f)
+			counts.ZoneViolationGroupCount += count
 		}
 	}
 	h.healthCounts, h.nextHealthCount = counts, h.now.Add(healthCountInterval)
 	if counts.UnknownGroupCount > 0 || counts.MetaGroup.GetUnknown() {
 		h.nextHealthCount = h.now.Add(ReportInterval)
 	}
-	return worst
+	return unhealthy
+}
+
+// listFirstByName returns, in order, the limit groups with the lowest names among those that representatives stand for.
+func listFirstByName(representatives []*group, limit int) (first []*group) {
+	compare := func(a, b *group) int { return cmp.Compare(a.config.Name, b.config.Name) }
+	for _, representative := range representatives {
+		groups := []*group{representative}
+		if representative.cohort != nil {
+			groups = representative.cohort.groups
+		}
+		for _, g := range groups {
+			if len(first) < limit || compare(g, first[limit-1]) < 0 {
+				index, _ := slices.BinarySearchFunc(first, g, compare)
+				first = slices.Insert(first[:min(len(first), limit-1)], index, g)
+			}
+		}
+	}
+	return first
 }
 
 // buildHealthStatus returns a cluster status that has only the fields about groups and verification.
 func (h *healthTracker) buildHealthStatus() *api.ClusterStatus {
-	worst := h.refreshCounts()
+	unhealthy := h.refreshCounts()
 	status := h.healthCounts.CloneVT()
-	for _, f := range worst {
-		status.UnhealthyGroups = append(status.UnhealthyGroups, h.describeFinding(f))
+	for severity := maxSeverity; severity > 0 && len(status.UnhealthyGroups) < maxListedGroups; severity-- {
+		for _, g := range listFirstByName(unhealthy[severity], maxListedGroups-len(status.UnhealthyGroups)) {
+			status.UnhealthyGroups = append(status.UnhealthyGroups, h.describeFinding(h.inspectGroup(g)))
+		}
 	}
 	status.Verification = h.verification.status.CloneVT()
 	return status

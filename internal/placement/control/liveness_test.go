@@ -188,8 +188,10 @@ func TestRefusalWaitsForTheReportOfAReturningNode(t *testing.T) {
 			s.controller.Report(&metapb.ReportRequest{Status: returning.status, SessionId: 1, HasMore: true}, s.now)
 		}
 	}
-	_, err := s.controller.CreateGroup("new", 3)
+	_, err := s.controller.SetNodeState(s.nodes[1].status.Address, api.NodeState_NODE_STATE_LOST)
 	require.True(t, NeedsLiveness(err), err)
+	_, err = s.controller.CreateGroup("early", 3)
+	require.NoError(t, err, "a creation needs no complete report")
 	s.run(2 * livenessTimeout)
 	_, err = s.controller.CreateGroup("new", 3)
 	require.ErrorContains(t, err, "only 1 nodes are live")

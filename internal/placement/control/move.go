@@ -46,6 +46,7 @@ func (c *Controller) MoveLeader(request *api.MoveLeaderRequest) (uint64, error) 
 			return 0, api.Refusedf(api.Code_CODE_UNAVAILABLE,
 				"node %s cannot lead group %q yet: its replica is not caught up, or the group has no leader or another change in progress", request.ToAddress, request.Group)
 		}
+		c.detach(g)
 		c.actions.sendToLeader(g, &metapb.Action{Kind: metapb.Action_KIND_TRANSFER_LEADER, StoreId: storeID})
 	}
 	g.requestedLeader = receiver.record.Id

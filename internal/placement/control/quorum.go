@@ -53,15 +53,11 @@ func (b balancer) replaceImpairedVoters() {
 	if !b.updateImpairments() {
 		return
 	}
-	var candidates []*group
-	for _, g := range b.sweepOrder {
-		isWritten := g.id != catalog.MetaGroupID && (g.recordRate > 0 || g.load > 0)
-		if isWritten && b.needsImpairedVoter(g) && !g.busy && g.isSettled() && b.isLive(g.leader) {
-			candidates = append(candidates, g)
-		}
-	}
-	slices.SortStableFunc(candidates, func(x, y *group) int {
-		return cmp.Or(cmp.Compare(y.recordRate, x.recordRate), cmp.Compare(y.load, x.load))
+	candidates := slices.Collect(b.selectGroups(func(g *group) bool {
+		return g.id != catalog.MetaGroupID && g.isWritten() && b.needsImpairedVoter(g) && !g.busy && g.isSettled() && b.isLive(g.leader)
+	}))
+	slices.SortFunc(candidates, func(x, y *group) int {
+		return cmp.Or(cmp.Compare(y.recordRate, x.recordRate), cmp.Compare(y.load, x.load), cmp.Compare(x.id, y.id))
 	})
 	moveCount, failures := 0, failedSearches{}
 	for _, g := range candidates {

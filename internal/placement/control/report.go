@@ -22,10 +22,14 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 		s.sessionID, s.nextSequence, s.sessionTime = request.SessionId, 0, now
 		clear(s.retiredGroupIDs)
 	}
-	if request.SessionId != s.sessionID || request.Sequence != s.nextSequence {
+	if request.SessionId != s.sessionID || request.Sequence < s.nextSequence || (s.nextSequence == 0 && request.Sequence > 0) {
 		return &metapb.ReportResponse{SessionExpired: true}
 	}
-	s.nextSequence++
+	// A gap is a request that failed. The node repeats its replicas in the next one.
+	if request.Sequence > s.nextSequence {
+		s.sessionTime = now
+	}
+	s.nextSequence = request.Sequence + 1
 	s.status, s.lastReport, s.unreportedBytes = request.Status, now, 0
 	s.isDrainConfirmed = s.record.State == api.NodeState_NODE_STATE_DRAINING && s.status.State == s.record.State
 	c.ExtendReportWait(s.record.Id)
@@ -52,6 +56,8 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 	if !s.live && !request.HasMore && s.record.State != api.NodeState_NODE_STATE_LOST {
 		s.live, s.liveTime = true, now
 		c.EndReportWait(s.record.Id)
+		c.refreshCandidates()
+	} else if request.Sequence == 0 {
 		c.refreshCandidates()
 	}
 	response := &metapb.ReportResponse{Health: c.health.refreshCountsIfDue(), State: s.record.State, RevokedGroupIds: revokedIDs}
@@ -126,6 +132,7 @@ func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group
 	if g == nil {
 		return nil
 	}
+	c.detach(g)
 	if c.retireIfReplaced(g); g.isRetired && !replica.IsRetired {
 		s.removals[groupID] = allReplicaIDs
 	}
@@ -144,7 +151,7 @@ func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group
 	if replica.Term >= g.term && (replica.LeaderStoreId != 0 || hasSteppedDown) {
 		g.leader, g.term = replica.LeaderStoreId, replica.Term
 	}
-	if !g.isSettled() {
+	if g.needsReconciling() {
 		c.queue.delay(g)
 	}
 	return g
@@ -156,6 +163,7 @@ func (c *Controller) observeConfig(g *group, config *pb.Descriptor) {
 	if config.Index <= g.config.Index {
 		return
 	}
+	c.detach(g)
 	for _, member := range g.config.Members {
 		if catalog.IsRemoved(config, member.ReplicaId) {
 			c.scheduleRemoval(member.StoreId, g.id, member.ReplicaId)

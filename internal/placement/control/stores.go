@@ -109,7 +109,7 @@ func (s *store) isPreferred() bool { return s.isAvailable() && !s.isDegraded() &
 
 func (s *store) hasSpace() bool { return !health.IsFull(s.status.GetSpace()) }
 
-// refreshStores updates liveness, and resets the tallies for countGroup.
+// refreshStores updates liveness, and resets the tallies for countGroups.
 func (c *Controller) refreshStores() {
 	// After a pause of this process, the stores' silence may be its own.
 	if c.now.Sub(c.lastSweep) > minPauseDuration {
@@ -145,15 +145,16 @@ func (c *Controller) refreshCandidates() {
 	}
 }
 
-func (c *Controller) countGroup(g *group) {
+// countGroups adds the groups that g stands for to the tallies.
+func (c *Controller) countGroups(g *group, total usage) {
 	if !g.isSettled() || slices.ContainsFunc(g.getTargetStores(), func(s *store) bool { return s.record.SuccessorId != 0 }) {
 		c.markMissingReplicas(g)
 	}
 	for _, s := range g.getTargetStores() {
-		s.replicaLoad += g.load
-		s.writeLoad += g.recordRate
-		s.assignedBytes += g.sizeBytes
-		s.memberCount++
+		s.replicaLoad += total.load
+		s.writeLoad += total.recordRate
+		s.assignedBytes += total.sizeBytes
+		s.memberCount += total.groupCount
 		if !g.isOnTarget && !catalog.IsVoter(g.config, s.record.Id) {
 			s.incomingCount++
 			s.incomingBytes += g.sizeBytes
@@ -169,14 +170,14 @@ func (c *Controller) countGroup(g *group) {
 		}
 	}
 	if leader := c.stores[g.leader]; leader != nil && g.id != catalog.MetaGroupID {
-		leader.addLeader(g)
+		leader.addLeaders(total)
 	}
 }
 
-func (t *tally) addLeader(g *group) {
-	t.leaderCount++
-	t.leaderLoad += g.load
-	t.writeLoad += g.getLeadershipLoad()
+func (t *tally) addLeaders(total usage) {
+	t.leaderCount += total.groupCount
+	t.leaderLoad += total.load
+	t.writeLoad += (leaderWriteWeight - 1) * total.recordRate
 }
 
 func (t *tally) removeLeader(g *group) {
@@ -231,8 +232,10 @@ func (c *Controller) checkNodeState(s *store, state api.NodeState) error {
 		return c.checkDrain(s)
 	case api.NodeState_NODE_STATE_DECOMMISSIONING:
 		requiredCount := 3
-		for _, g := range c.groupsByName {
-			requiredCount = max(requiredCount, len(g.target))
+		for g := range c.listRepresentatives() {
+			if g.id != catalog.MetaGroupID {
+				requiredCount = max(requiredCount, len(g.target))
+			}
 		}
 		remainingCount := 0
 		for _, other := range c.stores {
@@ -272,7 +275,7 @@ func (c *Controller) checkSpaceWithout(leaving *store) error {
 			}
 		}
 	}
-	for _, g := range c.groups {
+	for g := range c.listRepresentatives() {
 		if !slices.Contains(g.target, leaving.record.Id) {
 			continue
 		}
@@ -301,7 +304,7 @@ func (g *group) hasSpaceOn(s *store) bool {
 
 // checkDrain refuses to drain the last voter that could lead some group.
 func (c *Controller) checkDrain(drained *store) error {
-	for _, g := range c.groups {
+	for g := range c.listRepresentatives() {
 		hasCandidate := false
 		for _, storeID := range catalog.ListVoters(g.config) {
 			s := c.getOrAddStore(storeID)

@@ -75,15 +75,14 @@ func (b balancer) balanceWrites() {
 		updateStartTime(&s.writeOverloadTime, b.isWriteOverloaded(s), b.now)
 	}
 	var totalRate, transferredRate uint64
-	var candidates []*group
-	for _, g := range b.sweepOrder {
-		totalRate += g.recordRate
-		if b.isWriteHot(g) && b.isLive(g.leader) && !b.now.Before(g.nextTransferTime) &&
-			hasLasted(b.stores[g.leader].writeOverloadTime, writeOverloadDuration, b.now) {
-			candidates = append(candidates, g)
-		}
+	for _, total := range b.listRepresentatives() {
+		totalRate += total.recordRate
 	}
-	slices.SortStableFunc(candidates, func(x, y *group) int { return cmp.Compare(y.recordRate, x.recordRate) })
+	candidates := slices.Collect(b.selectGroups(func(g *group) bool {
+		return g.isWritten() && b.isLive(g.leader) && hasLasted(b.stores[g.leader].writeOverloadTime, writeOverloadDuration, b.now)
+	}))
+	candidates = slices.DeleteFunc(candidates, func(g *group) bool { return !b.isWriteHot(g) || b.now.Before(g.nextTransferTime) })
+	slices.SortFunc(candidates, func(x, y *group) int { return cmp.Or(cmp.Compare(y.recordRate, x.recordRate), cmp.Compare(x.id, y.id)) })
 	transferCounts := map[*store]int{}
 	for _, g := range candidates {
 		source, receiver := b.stores[g.leader], b.findWriteReceiver(g)

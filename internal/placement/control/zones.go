@@ -19,7 +19,7 @@ func (t *storeTable) getCandidate(s *store) allocator.Candidate {
 		candidate.State = allocator.Available
 	case t.isDead(s):
 		candidate.State = allocator.Dead
-	case !s.live:
+	case !t.isReporting(s):
 		candidate.State = allocator.Suspected
 	case !s.hasSpace():
 		candidate.State = allocator.Full
