@@ -92,7 +92,7 @@ func TestCohortsEqualARecomputationUnderRandomChanges(t *testing.T) {
 	for seed := range uint64(4) {
 		s := newSimulation(t, seed, 7)
 		groupIDs := s.createGroups(150)
-		s.lossPercent = 5
+		s.lossPercent, s.afterPlan = 5, func() { requireCohortsMatchGroups(t, s.controller) }
 		maxCohortSize := 0
 		for range 1200 {
 			groupID, node := groupIDs[s.random.IntN(len(groupIDs))], s.nodes[3+s.random.IntN(4)]
@@ -125,7 +125,6 @@ func TestCohortsEqualARecomputationUnderRandomChanges(t *testing.T) {
 			}
 			s.replicate(group)
 			s.step()
-			requireCohortsMatchGroups(t, s.controller)
 			for _, c := range s.controller.cohorts {
 				maxCohortSize = max(maxCohortSize, len(c.groups))
 			}

@@ -65,6 +65,8 @@ type simulation struct {
 	hangingStoreID uint64
 	// lostCheckCount is the number of the next check requests that are lost.
 	lostCheckCount int
+	// afterPlan, if set, runs while the actions of a step are in flight.
+	afterPlan func()
 }
 
 func newSimulation(t testing.TB, seed uint64, nodeCount int) *simulation {
@@ -165,6 +167,9 @@ func (s *simulation) step() {
 	for _, mutation := range plan.Mutations {
 		require.Less(s.t, mutation.SizeVT(), api.MaxBatchBytes)
 		s.catalog.Apply(mutation)
+	}
+	if s.afterPlan != nil {
+		s.afterPlan()
 	}
 	// The batches come in the order of a map, and the draws below must not depend on it.
 	slices.SortStableFunc(plan.Batches, func(a, b *Batch) int {
