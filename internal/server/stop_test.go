@@ -28,7 +28,7 @@ func (c testCaller) startUpload(calls *sync.WaitGroup, address, group string, da
 		close(halfSent)
 		<-resume
 	}), bytes.NewReader(data[len(data)/2:]))
-	request, err := http.NewRequestWithContext(c.t.Context(), "POST", c.getURL(address, "/v1/groups/"+group+"/records"), body)
+	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, c.getURL(address, "/v1/groups/"+group+"/records"), body)
 	require.NoError(c.t, err)
 	if hasLength {
 		request.ContentLength = int64(len(data))
