@@ -28,6 +28,10 @@ Let C be stopped at the declaration. Each entry that was committed by then is on
 or a log of a later term that contains it, and reports that by 4. B then votes for no log without it. C completes no quorum later, and every other candidate or leader has
 reported its term. **A record is lost only if every voter that acknowledged it is lost or was restored.** No wait could have saved it.
 
+That assumes that B knows the latest configuration. An independent tester broke the claim on real disk images: D replaced A after B's image, and only C
+would have reported that. With D down, A and B elected a leader in their old configuration. B now also asks a later replica from which it gets a query, which is all
+that a rebooted D sends. If D stays down, A and B cannot tell that it exists, so the manual says to start every other node first after a restore.
+
 | Case | Result |
 |---|---|
 | A group of 5 | One lost and one restored voter lose nothing, because three had each record. |

@@ -139,8 +139,12 @@ func newNodeUndrainCommand(options *globalOptions) *cobra.Command {
 func newNodeMarkLostCommand(options *globalOptions) *cobra.Command {
 	return &cobra.Command{
 		Use:   "mark-lost ADDRESS...",
-		Short: "Declare that dead nodes will not return, so that no rebooted node waits for them, their replicas are replaced at once, and their groups can be recovered",
-		Args:  requireArgs(1, math.MaxInt),
+		Short: "Declare that dead nodes will not return, so that no group waits for them",
+		Long: "Declare that dead nodes will not return. No rebooted node waits for them, their replicas are replaced at once,\n" +
+			"and their groups can be recovered. It needs no meta group.\n\n" +
+			"If another node's disk was restored from an image, this can lose acknowledged records and reuse their offsets.\n" +
+			"Then start every other node first, and never start the lost ones again.",
+		Args: requireArgs(1, math.MaxInt),
 		RunE: options.withClient(func(ctx context.Context, s *session, addresses []string) error {
 			// The meta group may wait for all of them, so the catalog comes last. Earlier releases lack the first call.
 			omissions := map[string]*api.OmitLostNodeResponse{}

@@ -33,6 +33,7 @@ const (
 // is one, and runs the controller while that replica leads. It is the only
 // goroutine that changes the catalog.
 func (s *Service) runMetaLog() {
+	var logTime time.Time
 	for {
 		delay := control.RetryInterval
 		meta, err := s.node.GetReplica(s.ctx, catalog.MetaGroupID)
@@ -52,7 +53,8 @@ func (s *Service) runMetaLog() {
 			s.transferMetaLeadership(meta.Group)
 			delay = control.ReportInterval
 		}
-		if err != nil && s.ctx.Err() == nil {
+		if err != nil && s.ctx.Err() == nil && time.Since(logTime) >= control.ReportInterval {
+			logTime = time.Now()
 			s.logger.Info("meta group interrupted", "error", err)
 		}
 		if !wakeup.SleepUnlessNotified(s.ctx, wakeup.GetDelay(s.node.StoreID(), delay), s.wakeMetaLog) {

@@ -259,3 +259,25 @@ func TestRandomDeclarationsLoseNoRecord(t *testing.T) {
 		})
 	}
 }
+
+// I7: the image and a removed voter are a quorum of their outdated configuration. The new voter has rebooted too, so it sends only queries.
+func TestOldImageLearnsOfALaterConfigurationFromAQuery(t *testing.T) {
+	runScenario(t, 4, 3, func(t *testing.T, s *scenario) {
+		restored, removed, added := s.node2, s.node3, s.nodes[3]
+		image := s.copyDisk(restored)
+		removed.cutPower()
+		s.commitMembershipChange(s.node1, addLearner, added)
+		s.commitMembershipChange(s.node1, promote, added)
+		s.commitMembershipChange(s.node1, remove, removed)
+		s.commitAppend(s.node1)
+		s.waitUntilCaughtUp(stepTimeout, added)
+		s.node1.cutPower()
+		s.rebootNodes(removed, added)
+		s.startFromCopy(restored, image)
+		s.runFor(stepTimeout)
+		declareLost(s.node1, restored, removed)
+		s.requireNoLeader()
+		declareLost(s.node1, added)
+		s.commitAppend(s.waitForLeader(2*failoverTimeout, added))
+	})
+}
