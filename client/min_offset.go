@@ -54,8 +54,19 @@ func (g *Group) markOffsetRecent() {
 
 // refreshOffset reads the leader's next offset. After a refusal the append
 // proceeds with the old offset, which is still valid, and gets its own error.
+//
+// Every applied offset is a valid min_offset, so the leader need not ask a quorum. One that has been
+// replaced finds out within a few seconds, which is less than maxOffsetAge. A follower may be far behind.
 func (g *Group) refreshOffset(ctx context.Context, router router) error {
-	status, err := callLog(ctx, g.client, router, controlConnection, api.LogClient.GetGroup, &api.GetGroupRequest{Group: g.name, GroupId: g.id})
+	var status *api.GroupStatus
+	err := g.client.retry(ctx, router, func(ctx context.Context, target *node) (err error) {
+		request := &api.GetGroupRequest{Group: g.name, GroupId: g.id, Consistency: api.Consistency_CONSISTENCY_FOLLOWER}
+		if status, err = invoke(ctx, target, controlConnection, api.NewLogClient, api.LogClient.GetGroup, request); err == nil && status.Leader != target.address {
+			request.Consistency = api.Consistency_CONSISTENCY_LEADER
+			status, err = invoke(ctx, target, controlConnection, api.NewLogClient, api.LogClient.GetGroup, request)
+		}
+		return err
+	})
 	if err != nil && g.client.checkContext(ctx, nil) != nil {
 		return withOutcome(err, false)
 	}

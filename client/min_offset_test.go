@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -80,4 +81,27 @@ func TestOffsetRefreshOutlivesTheCallThatStartedIt(t *testing.T) {
 	group.AppendAsync(firstCtx, []byte("first"), func(client.AppendResult, error) {})
 	require.NoError(t, <-refreshErrors)
 	f.append(group, "second")
+}
+
+func TestOffsetRefreshAsksNoQuorumUnlessItReachesAFollower(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{})
+	for _, isFollower := range []bool{false, true} {
+		group := f.createGroup()
+		f.append(group, "first")
+		var consistencies []api.Consistency
+		intercept := func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			err := invoke(ctx, method, request, response, conn, options...)
+			if status, isStatus := response.(*api.GroupStatus); isStatus && err == nil && status.Leader != "" {
+				consistencies = append(consistencies, request.(*api.GetGroupRequest).Consistency)
+				if isFollower {
+					status.Leader = "another-node:7400"
+				}
+			}
+			return err
+		}
+		f.append(f.reopen(group, client.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(intercept)}}), "second")
+		require.Equal(t, api.Consistency_CONSISTENCY_FOLLOWER, consistencies[0])
+		require.Equal(t, isFollower, slices.Contains(consistencies, api.Consistency_CONSISTENCY_LEADER))
+	}
 }
