@@ -24,6 +24,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/dial"
 	"github.com/milvale/sidelog/internal/peer/pacing"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // DefaultMaxBufferedBytes is the default of Config.MaxBufferedBytes.
@@ -65,6 +66,7 @@ type Client struct {
 	bulkBudget *budget
 	// sessionCount is the number of open append streams.
 	sessionCount atomic.Int64
+	pacer        wakeup.Pacer
 	sweeper      sweeper
 	resolver     resolver
 	// probeSlots bounds the concurrent leader probes.

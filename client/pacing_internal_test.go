@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSharedPeriodNeedsManyCallsAndManyStreams(t *testing.T) {
-	require.Zero(t, getSharedPeriod(callsPerMillisecond-1, 300))
-	require.Zero(t, getSharedPeriod(1_000_000, 5))
-	require.Equal(t, 2*time.Millisecond, getSharedPeriod(1000, 12))
-	require.Equal(t, maxSendInterval, getSharedPeriod(1_000_000, 300))
+func TestSendPeriodGrowsWithCallsAndStreams(t *testing.T) {
+	require.Zero(t, getSendPeriod(callsPerMillisecond-1, 300))
+	require.Equal(t, time.Millisecond, getSendPeriod(1_000_000, 1))
+	require.Equal(t, 2*time.Millisecond, getSendPeriod(1000, 12))
+	require.Equal(t, maxSendPeriod, getSendPeriod(1_000_000, 300))
 }

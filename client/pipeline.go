@@ -22,7 +22,7 @@ const (
 //
 // A pipeline with something to send schedules itself on its leader's
 // appendStream, whose sender then collects the requests. Appends that arrive in
-// between, or while the window is full, join the last batch: batching needs no timer.
+// between, or while the window is full, join the last batch.
 //
 // All attempts in flight go to one node, and each names its predecessor, so the
 // server refuses whatever follows a gap. After a failure the pipeline waits for

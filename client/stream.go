@@ -69,7 +69,8 @@ func (s *appendStream) runSender(wake <-chan struct{}) {
 		if session == nil || session.hasEnded() {
 			session, err = openAppendSession(s.node, s.connectionIndex)
 		} else {
-			time.Sleep(session.getSendDelay())
+			time.Sleep(s.node.client.getSendDelay(message.callCount))
+			message.callCount = 0
 		}
 		ready = s.takeReady(ready)
 		if err != nil {
@@ -100,6 +101,8 @@ type outgoingMessage struct {
 	// senders holds the pipeline of each request. Their IDs are consecutive and end at lastRequestID.
 	senders       []*pipeline
 	lastRequestID uint64
+	// callCount counts the calls that were added since the last getSendDelay.
+	callCount int
 	// header is reused for every request.
 	header *api.AppendRequest
 }
@@ -113,6 +116,7 @@ func (m *outgoingMessage) isFull() bool { return len(m.encoded) >= maxMessageByt
 // add encodes one attempt of b and returns its request ID.
 func (m *outgoingMessage) add(p *pipeline, b *batch) uint64 {
 	m.lastRequestID++
+	m.callCount += len(b.calls)
 	m.header.Group, m.header.GroupId, m.header.RequestId = p.group.name, p.group.id, m.lastRequestID
 	b.settings.fillOptions(m.header.Options)
 	producer := m.header.Options.Producer
@@ -160,14 +164,6 @@ func (s *appendSession) hasEnded() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.failure != nil
-}
-
-func (s *appendSession) getSendDelay() time.Duration {
-	client := s.node.client
-	if period := getSharedPeriod(client.budget.callCount.Load(), client.sessionCount.Load()); period > 0 {
-		return wakeup.GetDelay(0, period)
-	}
-	return 0
 }
 
 // send transmits and resets message. It blocks while the node's flow control window is full.

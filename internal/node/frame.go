@@ -4,9 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sync"
 
-	"github.com/milvale/sidelog/internal/peer/transport"
 	"github.com/milvale/sidelog/internal/replica"
 )
 
@@ -39,36 +37,8 @@ func (h workerHost) Send(storeID uint64, envelope *replica.Envelope) {
 	}
 	if len(*frame) >= targetFrameBytes {
 		h.flushFrame(storeID, frame)
-		h.node.outbox.flush(h.node.transport)
+		h.node.flushOutbox()
 	}
-}
-
-// frameOutbox holds the frames of consecutive turns, so that those for one peer share a packet.
-type frameOutbox struct {
-	mutex  sync.Mutex
-	frames []outgoingFrame
-}
-
-type outgoingFrame struct {
-	storeID uint64
-	data    []byte
-}
-
-func (o *frameOutbox) addFrame(storeID uint64, data []byte) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.frames = append(o.frames, outgoingFrame{storeID, data})
-}
-
-// flush sends under the mutex, which keeps each worker's frames in order.
-func (o *frameOutbox) flush(peers *transport.Transport) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for _, frame := range o.frames {
-		peers.Send(frame.storeID, frame.data)
-	}
-	clear(o.frames)
-	o.frames = o.frames[:0]
 }
 
 // flushFrame moves a frame to the outbox. If the transport drops it, a PeerConnected event wakes the groups later.

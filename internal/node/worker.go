@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,8 +23,8 @@ func getMaxInboxBytes(budget memory.Budget) int {
 }
 
 // worker runs one replica.Set, on one goroutine of the workerPool at a time. Each turn
-// takes the whole inbox, so batches grow with the load and need no timer. A turn is
-// takeInbox, runTask for each task, and finishTurn, which passes the output to the writer and the outbox.
+// takes the whole inbox, so batches grow with the load. A turn is
+// takeInbox, runTask for each task, and finishTurn, which passes the output to the outbox.
 type worker struct {
 	node *Node
 	set  *replica.Set
@@ -74,18 +75,18 @@ func newWorker(n *Node) *worker {
 	return w
 }
 
-// post queues a task. It returns false if the worker has stopped.
-func (w *worker) post(t task) bool {
+// post queues tasks for one turn. It returns false if the worker has stopped.
+func (w *worker) post(tasks ...task) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.isStopped {
 		return false
 	}
-	w.inbox = append(w.inbox, t)
-	if t.isLong {
+	w.inbox = append(w.inbox, tasks...)
+	if tasks[0].isLong {
 		w.scheduleLocked(goroutineCost)
 	} else {
-		w.scheduleLocked(1)
+		w.scheduleLocked(int64(len(tasks)))
 	}
 	return true
 }
@@ -167,7 +168,7 @@ func (w *worker) loadReplicas(stored []logstore.StoredReplica) {
 	for _, replica := range stored {
 		w.set.LoadReplica(replica)
 	}
-	w.finishTurn()
+	w.flushTurn()
 	w.reschedule()
 }
 
@@ -223,13 +224,12 @@ func (w *worker) flushTurnIfFull() {
 	}
 }
 
-// finishTurn lets the dirty replicas propose and run Raft, submits their writes, and moves their frames to the outbox.
+// finishTurn lets the dirty replicas propose and run Raft, and moves their writes and frames to the outbox.
 func (w *worker) finishTurn() {
 	w.set.Process()
 	if len(w.writes) > 0 {
-		w.node.writer.Submit(w.writes...)
-		clear(w.writes)
-		w.writes = w.writes[:0]
+		w.node.outbox.addWrites(w.writes)
+		w.writes = slices.Delete(w.writes, 0, len(w.writes))
 	}
 	for storeID, frame := range w.frames {
 		w.flushFrame(storeID, frame)
@@ -239,7 +239,7 @@ func (w *worker) finishTurn() {
 // flushTurn is finishTurn for a worker with more tasks to run. It also flushes the outbox, which the pool would do only after them.
 func (w *worker) flushTurn() {
 	w.finishTurn()
-	w.node.outbox.flush(w.node.transport)
+	w.node.flushOutbox()
 }
 
 // stopOnStorageError must be deferred. It recovers a replica.StorageError panic and fails the node with it.
@@ -258,7 +258,11 @@ func (w *worker) stopOnStorageError() {
 func (w *worker) stop() {
 	defer w.node.pool.unstoppedWorkers.Done()
 	w.takeInbox(true)
-	for _, t := range w.tasks {
+	w.refuseAppends(w.tasks)
+}
+
+func (w *worker) refuseAppends(tasks []task) {
+	for _, t := range tasks {
 		if t.append != nil {
 			t.append.Done(t.append, w.node.newStoppedError(api.Refusedf))
 		}

@@ -11,9 +11,11 @@ import (
 // workerList holds the node's workers, and runs the requests of other goroutines on them.
 type workerList []*worker
 
-func (l workerList) getWorker(groupID uint64) *worker {
+func (l workerList) getWorker(groupID uint64) *worker { return l[l.getIndex(groupID)] }
+
+func (l workerList) getIndex(groupID uint64) uint64 {
 	// Placement assigns groups to nodes in regular patterns, so the ID is mixed first.
-	return l[(groupID*0x9e3779b97f4a7c15>>32)%uint64(len(l))]
+	return (groupID * 0x9e3779b97f4a7c15 >> 32) % uint64(len(l))
 }
 
 // broadcast runs a function on every worker, without waiting.

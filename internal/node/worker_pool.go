@@ -19,7 +19,7 @@ const (
 	bytesPerCost = 16 << 10
 )
 
-// maxPoolDelay is how long a runnable worker, or a frame in the outbox, waits for another worker's turn.
+// maxPoolDelay is how long a runnable worker, or the outbox, waits for another worker's turn.
 const maxPoolDelay = 2 * time.Millisecond
 
 // workerPool runs the workers on as few goroutines as their pending work needs. One sync or one
@@ -30,11 +30,14 @@ type workerPool struct {
 	// pendingCost is the work that is queued or running.
 	pendingCost      atomic.Int64
 	unstoppedWorkers sync.WaitGroup
-	// flushOutbox sends the frames of the finished turns.
+	// flushOutbox passes on the output of the finished turns.
 	flushOutbox func()
+	workerCount int
 
 	mutex    sync.Mutex
 	runnable []*worker
+	// runningCount counts the running turns, and roundTurnCount those of the round that have ended.
+	runningCount, roundTurnCount int
 	// busyCount counts the goroutines that are not in idle.
 	busyCount int64
 	// idle holds the signal of each waiting goroutine. The last one ran most recently, so it is woken first.
@@ -48,7 +51,7 @@ type workerPool struct {
 
 // start must precede the first call of worker.reschedule.
 func (p *workerPool) start(node *lifecycle, workers workerList, flushOutbox func()) {
-	p.delayTimer, p.flushOutbox = time.NewTimer(maxPoolDelay), flushOutbox
+	p.delayTimer, p.flushOutbox, p.workerCount = time.NewTimer(maxPoolDelay), flushOutbox, len(workers)
 	node.background.Go(func() { p.runWorkers(node.ctx, node.storeID, workers) })
 }
 
@@ -83,24 +86,30 @@ func (p *workerPool) limitPoolDelay(ctx context.Context) {
 	}
 }
 
-// runTurns is one goroutine of the pool. It flushes the outbox before it waits, and
-// whenever the pending work could delay the frames by more than goroutineCost.
+// runTurns is one goroutine of the pool.
 func (p *workerPool) runTurns() {
 	signal := make(chan struct{}, 1)
 	p.addGoroutine()
-	for p.waitForRunnable(signal) {
-		var unflushedCost int64
-		for w := p.takeRunnable(false); w != nil; w = p.takeRunnable(unflushedCost > 0) {
-			cost := w.runTurn()
-			pendingCost := p.pendingCost.Add(-cost)
-			w.reschedule()
-			if unflushedCost += cost; unflushedCost+pendingCost >= goroutineCost {
-				p.flushOutbox()
-				unflushedCost = 0
-			}
+	for w := p.takeRunnable(signal); w != nil; w = p.takeRunnable(signal) {
+		p.pendingCost.Add(-w.runTurn())
+		w.reschedule()
+		if p.endTurn() {
+			p.flushOutbox()
 		}
-		p.flushOutbox()
 	}
+}
+
+// endTurn reports whether the turn ends a round: no other turn is running or due, or the round has as many turns as there are workers.
+func (p *workerPool) endTurn() (endsRound bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.runningCount--
+	if p.roundTurnCount++; p.runningCount+len(p.runnable) > 0 && p.roundTurnCount < p.workerCount {
+		p.startTimerLocked()
+		return false
+	}
+	p.roundTurnCount = 0
+	return true
 }
 
 func (p *workerPool) addGoroutine() {
@@ -165,33 +174,24 @@ func (p *workerPool) handleTimeout() {
 	}
 }
 
-// takeRunnable returns the worker that has waited longest, or nil.
-func (p *workerPool) takeRunnable(hasUnflushedTurn bool) *worker {
+// takeRunnable waits for a runnable worker, and returns the one that has waited longest. It returns nil once the pool is closed.
+func (p *workerPool) takeRunnable(signal chan struct{}) *worker {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.runnable) == 0 {
-		return nil
+	for len(p.runnable) == 0 && !p.isClosed {
+		p.idle = append(p.idle, signal)
+		p.busyCount--
+		p.mutex.Unlock()
+		<-signal
+		p.mutex.Lock()
 	}
-	if hasUnflushedTurn {
-		p.startTimerLocked()
+	if p.isClosed {
+		return nil
 	}
 	w := p.runnable[0]
 	p.runnable = slices.Delete(p.runnable, 0, 1)
+	p.runningCount++
 	return w
-}
-
-// waitForRunnable returns false once the pool is closed.
-func (p *workerPool) waitForRunnable(signal chan struct{}) (isOpen bool) {
-	p.mutex.Lock()
-	if isOpen = !p.isClosed; !isOpen || len(p.runnable) > 0 {
-		p.mutex.Unlock()
-		return isOpen
-	}
-	p.idle = append(p.idle, signal)
-	p.busyCount--
-	p.mutex.Unlock()
-	_, isOpen = <-signal
-	return isOpen
 }
 
 func (p *workerPool) close() {

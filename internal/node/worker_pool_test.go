@@ -64,3 +64,18 @@ func TestBlockedWorkerDoesNotHoldFramesOfAnEarlierTurn(t *testing.T) {
 		require.Empty(t, n.outbox.frames)
 	})
 }
+
+func TestTurnsOfOneRoundShareAFlush(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		n, release := c.nodes[0], make(chan struct{})
+		n.sleepUntilAfterTick()
+		n.workers[0].post(task{isLong: true, run: func(*replica.Set) { <-release }})
+		var isDurable atomic.Bool
+		n.workers[1].post(task{run: func(set *replica.Set) { set.Remove(c.nextGroupID, 1, func() { isDurable.Store(true) }) }})
+		time.Sleep(maxPoolDelay / 4)
+		require.False(t, isDurable.Load())
+		close(release)
+		time.Sleep(maxPoolDelay / 4)
+		require.True(t, isDurable.Load())
+	})
+}

@@ -36,5 +36,11 @@ func SleepUnlessNotified(ctx context.Context, duration time.Duration, signal <-c
 // It aligns a node's periodic tasks, because waking a thread costs more than most of
 // them do. The phase depends on storeID, so nodes do not act in lockstep.
 func GetDelay(storeID uint64, period time.Duration) time.Duration {
-	return period - time.Duration((uint64(time.Now().UnixNano())+storeID>>1)%uint64(period))
+	return GetTickDelay(period, time.Duration(storeID>>1)%period)
+}
+
+// GetTickDelay returns the time until the next tick, which is in (0, period]. A tick comes lead before
+// each multiple of period on the wall clock, so processes with the same arguments act together.
+func GetTickDelay(period, lead time.Duration) time.Duration {
+	return period - (time.Duration(time.Now().UnixNano())+lead)%period
 }
