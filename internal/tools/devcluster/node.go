@@ -22,7 +22,7 @@ import (
 
 const (
 	// stopTimeout is the time between SIGTERM and SIGKILL.
-	stopTimeout  = 30 * time.Second
+	stopTimeout  = 40 * time.Second
 	logTailBytes = 4 << 10
 )
 
