@@ -14,6 +14,7 @@ import (
 
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
@@ -213,4 +214,19 @@ func moveNodes(t *testing.T, joined *devcluster.Node, nodes ...*devcluster.Node)
 func logContains(node *devcluster.Node, text string) bool {
 	log, _ := os.ReadFile(node.LogPath) // A missing log lacks the text.
 	return strings.Contains(string(log), text)
+}
+
+func TestGroupServesIfANodeDiesDuringAnotherNodesPlannedReboot(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startCluster(t, devcluster.Config{})
+	sh.run("group", "create", "events")
+	sh.withInput("first").run("append", "events")
+	rebooted := cluster.Nodes[0]
+	sh.run("node", "safe-to-stop", rebooted.Advertise, "--wait")
+	require.NoError(t, rebooted.Stop())
+	devtest.KillNodes(t, cluster.Nodes[2])
+	replaceMount(rebooted)
+	require.NoError(t, rebooted.Restart(t.Context()))
+	_, _, err := sh.withInput("second").tryRun("append", "events", "--timeout", "10s")
+	knownbug.ExpectFailure(t, "A node that dies while others reboot leaves its groups without a leader", err)
 }
