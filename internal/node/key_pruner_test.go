@@ -17,6 +17,7 @@ const expiredKeyCount = 600
 func (c *testCluster) createGroupWithExpiredKeys() testGroup {
 	g := c.createGroup()
 	g.appendKeys(0, expiredKeyCount)
+	time.Sleep(2 * time.Minute) // Each node's own pruner scans the group now, and then not for an hour.
 	for _, n := range c.nodes {
 		n.options.Clock.SetOffset(keyLifetime + day)
 	}
