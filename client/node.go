@@ -60,8 +60,10 @@ type node struct {
 	// remotes holds the remote address of each connection's latest socket.
 	remotes [connectionCount]net.Addr
 	// sockets holds those sockets.
-	sockets   [connectionCount]net.Conn
-	bulkCount atomic.Uint32
+	sockets [connectionCount]net.Conn
+	// transferCount is the number of running transfers, and bulkCount that of those since it was last 0.
+	transferCount atomic.Int32
+	bulkCount     atomic.Uint32
 	// receivedBytes holds the count of each connection's countingConn.
 	receivedBytes [connectionCount]atomic.Int64
 
@@ -112,9 +114,14 @@ func (n *node) getConnection(index int) (*grpc.ClientConn, error) {
 	return n.connections[index], nil
 }
 
-// chooseBulkConnection returns the indexes of the bulk connections in turn.
-func (n *node) chooseBulkConnection() int {
-	return firstBulkConnection + int(n.bulkCount.Add(1)%bulkConnectionCount)
+// chooseBulkConnection returns the indexes of the bulk connections in turn, for a transfer that lasts until ctx ends.
+// A sole transfer takes the first, so that consecutive ones reuse the windows that it has grown.
+func (n *node) chooseBulkConnection(ctx context.Context) int {
+	if n.transferCount.Add(1) == 1 {
+		n.bulkCount.Store(0)
+	}
+	context.AfterFunc(ctx, func() { n.transferCount.Add(-1) })
+	return firstBulkConnection + int((n.bulkCount.Add(1)-1)%bulkConnectionCount)
 }
 
 func (n *node) buildDialOptions(index int) []grpc.DialOption {

@@ -204,7 +204,7 @@ func (r *recordRead) confirmRecord() {
 }
 
 func (r *recordRead) attempt(ctx context.Context, target *node) error {
-	connectionIndex := target.chooseBulkConnection()
+	connectionIndex := target.chooseBulkConnection(ctx)
 	connection, err := target.getConnection(connectionIndex)
 	if err != nil {
 		return err

@@ -180,7 +180,7 @@ func (u *upload) stage(ctx context.Context, target *node) (api.Log_UploadClient,
 	if err := u.turn.waitToStage(ctx); err != nil {
 		return nil, nil, err
 	}
-	connection, err := target.getConnection(target.chooseBulkConnection())
+	connection, err := target.getConnection(target.chooseBulkConnection(ctx))
 	if err != nil {
 		return nil, nil, err
 	}

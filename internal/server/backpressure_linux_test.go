@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -170,19 +171,23 @@ func TestFastUploadHoldsALargeWindowUntilItEnds(t *testing.T) {
 			require.InDelta(check, expectedBytes, c.sumMetric(`sidelog_memory_used_bytes{pool="large_windows"`), 0)
 		})
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	stream, err := api.NewLogClient(c.dialWith()).Upload(ctx)
-	require.NoError(t, err)
-	require.NoError(t, stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Header{Header: &api.UploadHeader{Group: "g", SizeBytes: new(uint64(16 << 20))}}}))
-	_, err = stream.Recv()
-	require.NoError(t, err)
-	for range 8 {
-		require.NoError(t, stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Data{Data: make([]byte, fastUploadBytes)}}))
+	log := api.NewLogClient(c.dialWith())
+	// The second upload has the window from its start, for the rate of the first.
+	for _, messageSizes := range [][]int{slices.Repeat([]int{fastUploadBytes}, 8), {fastUploadBytes / 2}} {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		stream, err := log.Upload(ctx)
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Header{Header: &api.UploadHeader{Group: "g", SizeBytes: new(uint64(16 << 20))}}}))
+		_, err = stream.Recv()
+		require.NoError(t, err)
+		for _, sizeBytes := range messageSizes {
+			require.NoError(t, stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Data{Data: make([]byte, sizeBytes)}}))
+		}
+		requireChargedBytes(largeWindowGrowthBytes)
+		cancel()
+		requireChargedBytes(0)
 	}
-	requireChargedBytes(largeWindowGrowthBytes)
-	cancel()
-	requireChargedBytes(0)
 }
 
 // This is the contract of growWindow with gRPC: a client can send what the stream is charged for, and no more.

@@ -28,11 +28,15 @@ const (
 	// A window of 512 KiB carries only 75 MiB/s when the round trip is 5 ms.
 	largeWindowGrowthBytes = 1536 << 10
 	fastUploadBytes        = 1 << 20
+	// largeWindowGrowthBytes is added again for each largeWindowRoundTrip of the path.
+	// maxLargeGrowthCount additions exceed the 4 MiB that Linux lets a sender have in flight by default.
+	largeWindowRoundTrip = 20 * time.Millisecond
+	maxLargeGrowthCount  = 4
 )
 
 // receiveWindow decides when the window of a stream grows.
 type receiveWindow struct {
-	hasGrown, isLarge bool
+	hasGrown, isLarge, isFast bool
 	// recentBytes counts the messages since intervalStartTime.
 	recentBytes       int64
 	intervalStartTime time.Time
@@ -41,7 +45,7 @@ type receiveWindow struct {
 // growWindowIfBusy takes the size of the message that is read next.
 func (c *grpcCall) growWindowIfBusy(sizeBytes int64) {
 	w, isUpload := &c.window, c.method == api.Log_Upload_FullMethodName
-	if w.isLarge || w.hasGrown && !isUpload {
+	if w.isLarge && w.isFast || w.hasGrown && !isUpload {
 		return
 	}
 	if now := time.Now(); now.Sub(w.intervalStartTime) > busyStreamInterval {
@@ -52,11 +56,18 @@ func (c *grpcCall) growWindowIfBusy(sizeBytes int64) {
 	if isUpload {
 		priority = memory.PrioritySmall
 	}
-	switch w.recentBytes += sizeBytes; {
-	case !w.hasGrown && w.recentBytes >= busyStreamBytes:
+	if w.recentBytes += sizeBytes; !w.hasGrown && w.recentBytes >= busyStreamBytes {
 		w.hasGrown = c.tryGrowWindow(c.memory.windows, windowGrowthBytes, priority)
-	case w.hasGrown && w.recentBytes > fastUploadBytes:
-		w.isLarge = c.tryGrowWindow(c.memory.largeWindows, largeWindowGrowthBytes, memory.PriorityBulk)
+	}
+	if isUpload && !w.isFast && w.recentBytes > fastUploadBytes {
+		w.isFast = true
+		c.caller.hadFastUpload.Store(true)
+	}
+	// That takes several round trips, so each fast upload lets one more on its connection start with a large window.
+	if isUpload && w.hasGrown && !w.isLarge && (w.isFast || c.caller.hadFastUpload.Swap(false)) {
+		for range min(1+c.caller.flow.GetMinRoundTrip()/largeWindowRoundTrip, maxLargeGrowthCount) {
+			w.isLarge = c.tryGrowWindow(c.memory.largeWindows, largeWindowGrowthBytes, memory.PriorityBulk) || w.isLarge
+		}
 	}
 }
 

@@ -22,6 +22,8 @@ type session struct {
 	isGRPC   bool
 	// fastRate is that of the latest fast readSample of any call, or nil.
 	fastRate atomic.Pointer[fastRate]
+	// hadFastUpload is set by a fast upload, and cleared by the next one that gets a large window for it.
+	hadFastUpload atomic.Bool
 	// origin is set in the session of one forwarded request, which has the original caller's identity and no calls.
 	origin        *origin
 	encodeOnce    sync.Once

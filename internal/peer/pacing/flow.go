@@ -46,6 +46,16 @@ func IsWithinHost(conn net.Conn) bool {
 
 func (f *Flow) getClass() scheduler.Class { return scheduler.Class(f.class.Load()) }
 
+// GetMinRoundTrip returns 0 for a connection that is not paced.
+func (f *Flow) GetMinRoundTrip() time.Duration {
+	if f == nil || f.window == nil {
+		return 0
+	}
+	f.link.mutex.Lock()
+	defer f.link.mutex.Unlock()
+	return f.window.counters.minRoundTrip
+}
+
 // MarkReceiving limits the connection's receive window. Readers of bulk data call it before every read.
 func (f *Flow) MarkReceiving() {
 	if f != nil && f.window != nil && !f.isReceiving.Swap(true) {

@@ -28,7 +28,11 @@ const (
 	// rateDecay is the part of the byte counts that remains after a tick.
 	rateDecay = 0.95
 	// peakDecay is the part of the peak rate that remains after a tick. It does not decay while the link is idle.
-	peakDecay = 0.998
+	peakDecay = 0.9998
+	// minCapacityBytesPerSecond is a link's assumed capacity unless it has carried more. A slower link shows by its lasting delay.
+	minCapacityBytesPerSecond = 125e6
+	// lastingDelayWindow is half of the time for which the delay of a link below half of its capacity must last to count as a queue.
+	lastingDelayWindow = 100 * time.Millisecond
 	// PacketBytes holds one packet of any MTU.
 	PacketBytes = 64 << 10
 )
@@ -47,6 +51,8 @@ type Link struct {
 	mutex sync.Mutex
 	// delays holds the queueing delays of the last pings.
 	delays [4]time.Duration
+	// lastingDelay is the minimum of the recent delays outside of probes.
+	lastingDelay windowedMinimum
 	// jitter is the mean delay above the standing one. Busy hosts cause it, and a window must cover it like distance.
 	jitter time.Duration
 	// sentBytes and receivedBytes decay in every tick, so they are proportional to the recent rates.
@@ -77,12 +83,24 @@ func NewLink(s *scheduler.Scheduler, requestPings func()) *Link {
 // NewClientLink returns a Link without pings, whose queue only maxDelay limits.
 func NewClientLink() *Link { return NewLink(scheduler.New(0), func() {}) }
 
-// getStandingDelayLocked returns the delay of this host's own link, which all pings cross. It ignores jitter and a congested peer.
-func (l *Link) getStandingDelayLocked() time.Duration { return slices.Min(l.delays[:]) }
+// isLoadedLocked reports whether the link carries half of its capacity in either direction.
+func (l *Link) isLoadedLocked() bool {
+	return 2*convertToRate(max(l.sentBytes, l.receivedBytes)) >= max(convertToRate(l.peakReceivedBytes), minCapacityBytesPerSecond)
+}
 
-// getExcessDelayLocked returns the standing delay if it is more than windows permit, and 0 otherwise.
+// getStandingDelayLocked returns the delay of this host's own link, which all pings cross. It ignores jitter and a congested peer.
+// Busy hosts delay several pings in a row too, but unlike a full link they let some pass at once.
+func (l *Link) getStandingDelayLocked() time.Duration {
+	if l.isLoadedLocked() {
+		return slices.Min(l.delays[:])
+	}
+	return min(slices.Min(l.delays[:]), l.lastingDelay.get())
+}
+
+// getExcessDelayLocked returns the delay of the last pings if it is more than windows and jitter explain, and 0 otherwise.
+// A rate above the link's capacity lengthens the queue without limit, so this cannot wait for a lasting delay.
 func (l *Link) getExcessDelayLocked() time.Duration {
-	if delay := l.getStandingDelayLocked(); delay > l.maxDelay+2*l.jitter {
+	if delay := slices.Min(l.delays[:]); delay > l.maxDelay+2*l.jitter {
 		return delay
 	}
 	return 0
@@ -94,6 +112,9 @@ func (l *Link) RecordDelay(sendTime time.Time, delay time.Duration) {
 	defer l.mutex.Unlock()
 	copy(l.delays[1:], l.delays[:])
 	l.delays[0] = delay
+	if _, pause := l.receives.GetLimit(time.Now()); pause == 0 {
+		l.lastingDelay.add(delay, lastingDelayWindow)
+	}
 	l.jitter += (min(delay-l.getStandingDelayLocked(), 2*tickInterval) - l.jitter) / 64
 	record := func(direction *scheduler.Controller, delay time.Duration, ownBytes, otherBytes float64) {
 		if l.isTicking && !l.mayCauseDelayLocked(direction, delay, ownBytes, otherBytes) {

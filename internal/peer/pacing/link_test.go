@@ -51,6 +51,7 @@ func (m linkModel) run(t *testing.T) (maxDelay time.Duration, utilization, first
 			roundTrip := max(m.minRoundTrip, time.Duration(totalBytes/m.bytesPerSecond*1e9))
 			for index, socket := range sockets {
 				sockets[index].counters.receivedBytes += uint64(time.Duration(socket.windowBytes) * tickInterval / roundTrip)
+				sockets[index].counters.roundTrip = roundTrip
 			}
 			if tick >= 500 {
 				maxDelay = max(maxDelay, roundTrip-m.minRoundTrip)

@@ -10,27 +10,37 @@ import (
 // A short one adopts the standing queue of a saturated link, and the delay then creeps up.
 const minRoundTripWindow = 2 * time.Minute
 
+// windowedMinimum is the lowest sample of the current and of the previous window.
+type windowedMinimum struct {
+	minimums  [2]time.Duration
+	windowEnd time.Time
+}
+
+func (m *windowedMinimum) add(sample, window time.Duration) {
+	if now := time.Now(); now.After(m.windowEnd) {
+		previous := m.minimums[0]
+		if now.Sub(m.windowEnd) > window {
+			previous = sample
+		}
+		m.minimums, m.windowEnd = [2]time.Duration{sample, previous}, now.Add(window)
+	}
+	m.minimums[0] = min(m.minimums[0], sample)
+}
+
+func (m *windowedMinimum) get() time.Duration { return min(m.minimums[0], m.minimums[1]) }
+
 // Path tracks the minimum round trip to one host.
 type Path struct {
-	mutex sync.Mutex
-	// minRoundTrips holds the minimum of the current and of the previous minRoundTripWindow.
-	minRoundTrips [2]time.Duration
-	windowEnd     time.Time
+	mutex        sync.Mutex
+	minRoundTrip windowedMinimum
 }
 
 // RecordRoundTrip returns the part of roundTrip above the minimum.
 func (p *Path) RecordRoundTrip(roundTrip time.Duration) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now := time.Now(); now.After(p.windowEnd) {
-		previous := p.minRoundTrips[0]
-		if now.Sub(p.windowEnd) > minRoundTripWindow {
-			previous = roundTrip
-		}
-		p.minRoundTrips, p.windowEnd = [2]time.Duration{roundTrip, previous}, now.Add(minRoundTripWindow)
-	}
-	p.minRoundTrips[0] = min(p.minRoundTrips[0], roundTrip)
-	return roundTrip - min(p.minRoundTrips[0], p.minRoundTrips[1])
+	p.minRoundTrip.add(roundTrip, minRoundTripWindow)
+	return roundTrip - p.minRoundTrip.get()
 }
 
 // maxPathCount limits the hosts in a pathTable (I8).

@@ -6,30 +6,25 @@ import (
 	"github.com/milvale/sidelog/internal/scheduler"
 )
 
-// addReceiver starts the first connection of an idle link at the link's peak rate. From a rate of 0,
-// its window would take over 100 ms to fill the link. Later ones do start there, because the link is in use.
+// addReceiver starts a connection at its part of the link's peak rate, unless others load the link.
+// From a rate of 0, its window would take over 100 ms to fill the link.
 func (l *Link) addReceiver(flow *Flow) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Now()
 	l.receivers[flow] = struct{}{}
-	if len(l.receivers) == 1 {
-		l.measureReceiverLocked(flow, now)
-		flow.window.bytesPerSecond = convertToRate(l.peakReceivedBytes)
+	flow.window.measureRate(now) // Earlier bytes, such as those of small writes, are no part of the link's recent rate.
+	flow.window.sampleBytes, flow.window.sampleTime, flow.window.lastDataTime = 0, now, now
+	if count := float64(len(l.receivers)); count == 1 || 2*l.receivedBytes < l.peakReceivedBytes {
+		flow.window.bytesPerSecond = convertToRate(l.peakReceivedBytes) / count
 		limitBytes, pause := l.receives.GetLimit(now)
-		l.setWindowLocked(flow, float64(limitBytes), pause > 0)
+		l.setWindowLocked(flow, float64(limitBytes)/count, pause > 0)
 	}
-	flow.window.lastDataTime = now
 	l.startTickingLocked()
 }
 
 func (l *Link) measureReceiverLocked(flow *Flow, now time.Time) (isActive bool) {
-	previousRate := flow.window.bytesPerSecond
 	receivedBytes, isActive := flow.window.measureRate(now)
-	if receivedBytes == 0 && len(l.receivers) == 1 {
-		// No other connection can take the link during this one's pause, such as before its first chunk.
-		flow.window.bytesPerSecond = previousRate
-	}
 	l.receivedBytes += float64(receivedBytes)
 	l.receiveStats.Classes[flow.getClass()].GrantedBytes += receivedBytes
 	return isActive
@@ -78,6 +73,9 @@ func (l *Link) setWindowLocked(flow *Flow, shareBytes float64, isPaused bool) (q
 	} else if flow.getClass() == scheduler.ClassQuorum {
 		// Small writes wait for this data. The longer queue displaces other connections on the sender's link too.
 		queuedBytes += usableBytes
+	} else if w := flow.window; !w.hadQueue {
+		// TCP's slow start doubles the rate in each round trip. BBR takes a window that lags behind for the path's capacity.
+		queuedBytes += 3 * (float64(w.sampleBytes) + w.bytesPerSecond*w.counters.minRoundTrip.Seconds())
 	}
 	flow.window.setSize(queuedBytes, l.jitter)
 	return queuedBytes, shareBytes < usableBytes

@@ -2,6 +2,7 @@ package pacing
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/internal/scheduler"
@@ -54,7 +55,7 @@ func (l *Link) waitToSend(ctx context.Context, class scheduler.Class, sizeBytes 
 func (l *Link) releaseLater(permit *scheduler.Permit, sizeBytes int, period time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	time.AfterFunc(period+min(max(l.getStandingDelayLocked()-l.jitter, 0)/4, tickInterval), permit.Release)
+	time.AfterFunc(period+min(max(slices.Min(l.delays[:])-l.jitter, 0)/4, tickInterval), permit.Release)
 	l.sentBytes, l.lastSendTime = l.sentBytes+float64(sizeBytes), time.Now()
 	l.startTickingLocked()
 }

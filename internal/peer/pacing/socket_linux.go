@@ -19,6 +19,7 @@ func (s tcpSocket) readCounters() (socketCounters, error) {
 		acknowledgedBytes: info.Bytes_acked,
 		hasBacklog:        info.Notsent_bytes > 0 || info.Lost > 0,
 		minRoundTrip:      time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond,
+		roundTrip:         time.Duration(info.Rcv_rtt) * time.Microsecond,
 		segmentBytes:      int(info.Advmss),
 	}, nil
 }

@@ -21,20 +21,24 @@ type socket interface {
 type socketCounters struct {
 	receivedBytes, acknowledgedBytes uint64
 	hasBacklog                       bool
-	minRoundTrip                     time.Duration
-	segmentBytes                     int
+	// roundTrip is that of the latest data, or 0 before the first. A sender's pauses can only raise it.
+	minRoundTrip, roundTrip time.Duration
+	segmentBytes            int
 }
 
 type tcpSocket struct{ syscall.RawConn }
 
 // window is a connection's receive window: the bytes that its path holds at its rate, plus those that it may queue.
 type window struct {
-	socket socket
-	path   *Path
-	// counters were read at sampleTime.
-	counters                 socketCounters
+	socket   socket
+	path     *Path
+	counters socketCounters
+	// sampleBytes have been received since sampleTime.
+	sampleBytes              int64
 	sampleTime, lastDataTime time.Time
 	bytesPerSecond           float64
+	// hadQueue ends the connection's slow start.
+	hadQueue bool
 }
 
 // getSocket returns nil unless conn is a TCP or TLS connection.
@@ -50,12 +54,8 @@ func getSocket(conn net.Conn) socket {
 	return nil
 }
 
-// measureRate returns the bytes since its last sample, and false if the connection is idle or closed.
+// measureRate returns the bytes since its last call, and false if the connection is idle or closed.
 func (w *window) measureRate(now time.Time) (receivedBytes int64, isActive bool) {
-	elapsed := now.Sub(w.sampleTime)
-	if elapsed < 2*w.counters.minRoundTrip {
-		return 0, true
-	}
 	counters, err := w.socket.readCounters()
 	if err != nil {
 		return 0, false
@@ -66,9 +66,17 @@ func (w *window) measureRate(now time.Time) (receivedBytes int64, isActive bool)
 	if receivedBytes = int64(counters.receivedBytes - w.counters.receivedBytes); receivedBytes > 0 {
 		w.lastDataTime = now
 	}
-	// The average outlasts the gap between two chunks.
-	w.bytesPerSecond += (float64(receivedBytes) - w.bytesPerSecond*elapsed.Seconds()) / (elapsed + idleTimeout/2).Seconds()
-	w.counters, w.sampleTime = counters, now
+	w.counters, w.sampleBytes = counters, w.sampleBytes+receivedBytes
+	// The kernel measures round trips in milliseconds.
+	hasQueue := counters.roundTrip > counters.minRoundTrip*9/8+time.Millisecond
+	w.hadQueue = w.hadQueue || hasQueue
+	if elapsed := now.Sub(w.sampleTime); elapsed >= 2*counters.minRoundTrip {
+		// The average outlasts the gap between two chunks. Without a queue on the path, a lower rate is the sender's choice.
+		if change := (float64(w.sampleBytes) - w.bytesPerSecond*elapsed.Seconds()) / (elapsed + idleTimeout/2).Seconds(); change > 0 || hasQueue {
+			w.bytesPerSecond += change
+		}
+		w.sampleBytes, w.sampleTime = 0, now
+	}
 	return receivedBytes, now.Sub(w.lastDataTime) < idleTimeout+4*counters.minRoundTrip
 }
 

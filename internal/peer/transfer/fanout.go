@@ -30,10 +30,10 @@ const (
 	slowRateFactor = 8
 	// lagCreditPerChunk sets the lowest healthy rate, 8 MiB/s.
 	lagCreditPerChunk = 125 * time.Millisecond
-	// Once a quorum has synced, Stage waits for another follower until it has
-	// shown no progress for stragglerIdleTime, and at most for maxStragglerWait.
-	stragglerIdleTime = 300 * time.Millisecond
-	maxStragglerWait  = peerTimeout
+	// Once a quorum has synced, Stage waits at most maxStragglerWait for another follower, whose buffered chunks and sync
+	// show no progress. It permits as long without any as the quorum has taken, between minStragglerIdleTime and maxLag.
+	minStragglerIdleTime = 300 * time.Millisecond
+	maxStragglerWait     = peerTimeout
 )
 
 // fanout is the leader's side of one upload to all its followers.

@@ -46,11 +46,25 @@ func TestDroppedFollowerDelaysNoLaterUploadAndIsTriedAgain(t *testing.T) {
 		c.nodes[1].mustStage(t, c.buildRequest(1, 1, make([]byte, largeBytes)))
 		startTime := time.Now()
 		c.nodes[1].mustStage(t, c.buildRequest(1, 2, make([]byte, mib)))
-		require.Less(t, time.Since(startTime), stragglerIdleTime)
+		require.Less(t, time.Since(startTime), minStragglerIdleTime)
 
 		c.nodes[3].setFaults(t)
 		advanceTime(exclusionTime)
 		require.Equal(t, []uint64{2, 3}, c.nodes[1].mustStage(t, c.buildRequest(1, 3, make([]byte, mib))).ListSyncedStores())
+	})
+}
+
+func TestLongUploadsWaitLongerForASync(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		data := make([]byte, 2*mib)
+		c.nodes[3].setFaults(t, onOperation(faultfs.OperationSync, faultfs.Rule{Delay: 2 * minStragglerIdleTime}))
+		for uploadNumber := range uint64(3) {
+			upload := c.nodes[1].startUpload(t.Context(), t, c.buildRequest(1, uploadNumber, data))
+			upload.send(t, data[:mib])
+			advanceTime(maxLag)
+			require.Equal(t, []uint64{2, 3}, upload.finish(t, data[mib:]).ListSyncedStores())
+		}
+		require.False(t, c.nodes[1].IsFollowerSlow(3))
 	})
 }
 

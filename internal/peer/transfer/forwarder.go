@@ -38,8 +38,9 @@ type forwarder struct {
 	hasSentAllChunks atomic.Bool
 	// chunks is nil unless the forwarder was started for a client's stream.
 	chunks chan *sidestore.Chunk
-	// cancel is nil unless the forwarder was started.
-	cancel context.CancelFunc
+	// cancel and startTime are set by start.
+	cancel    context.CancelFunc
+	startTime time.Time
 
 	mu           sync.Mutex
 	state        forwarderState
@@ -57,7 +58,7 @@ func (w *forwarder) start(payload *sidestore.Payload) {
 	}
 	s := w.fanout.service
 	ctx, cancel := context.WithCancel(s.ctx)
-	w.cancel = cancel
+	w.cancel, w.startTime = cancel, time.Now()
 	s.tasks.Go(func() {
 		w.fail(w.run(ctx, payload))
 		w.discardChunks()
@@ -249,5 +250,6 @@ func (w *forwarder) getStragglerDeadline(quorumTime time.Time) time.Time {
 	if w.state >= stateSynced || isSlow {
 		return time.Time{}
 	}
-	return quorumTime.Add(min(max(0, w.progressTime.Sub(quorumTime))+stragglerIdleTime, maxStragglerWait))
+	idleTime := min(max(quorumTime.Sub(w.startTime), minStragglerIdleTime), maxLag)
+	return quorumTime.Add(min(max(0, w.progressTime.Sub(quorumTime))+idleTime, maxStragglerWait))
 }

@@ -182,7 +182,7 @@ func TestSmallUploadsStopWaitingForAFollowerWithLateSyncs(t *testing.T) {
 			require.Equal(t, uploadNumber >= 2, c.nodes[1].IsFollowerSlow(3), "one late sync is no evidence")
 			c.nodes[1].mustStage(t, c.buildRequest(1, uploadNumber, data))
 		}
-		require.Less(t, time.Since(startTime), 3*stragglerIdleTime)
+		require.Less(t, time.Since(startTime), 3*minStragglerIdleTime)
 		require.Equal(t, time.Now(), c.nodes[1].GetTimelySyncTime(2))
 		require.Zero(t, c.nodes[1].GetTimelySyncTime(3))
 
