@@ -73,6 +73,19 @@ The machines got slower from run to run, until the sixth overran its time and sp
 the median, and no lower goodput. They decide nothing about the idle median. Nodes with 4 busy cores already batch by themselves.
 The timer slack is not in the product: a process can give it to Go's monitor thread only by executing itself again, and it delays the disk's ticks too.
 
+That left two questions, for three nodes and one client: does the idle median change, and does the probe protect a closed loop when the clocks differ?
+
+| 1,000 groups | Before | After |
+|---|---|---|
+| 40,000 writes/s: µs | 39.7, 36.0, 37.1 | 35.3, 28.4, 33.4 |
+| Its p50 | 22.3, 14.1, 10.7 | 19.2, 10.0, 12.2 |
+| 256 in flight | 29,900/s | 26,100, 25,600/s |
+| Idle p50 | 6.5 | 6.9, 6.9 |
+
+The first three closed-loop runs, of both builds, printed nothing within my limit of 15 s. The loss of 13% is what the probe cannot tell from noise.
+I had overlooked that a latency of 7 ms alone leaves about 12 appends pending on the busiest node at the idle rate. So pacing now also needs
+3,000 writes/s, which fill a tick with 12.
+
 ## The offset before a write to an idle group
 
 The client read the group's status through a quorum, to get a recent `min_offset`. Any applied offset is valid, so it now asks for the leader's

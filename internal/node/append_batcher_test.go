@@ -24,7 +24,7 @@ func runBatcher(t *testing.T, test func(*testing.T, *batcherFixture)) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		f := &batcherFixture{testGroup: c.createGroup(), responses: make(chan *api.AppendResponse, 100)}
 		f.leader = f.getLeader()
-		for !f.leader.batcher.pacer.AddWrites(0) {
+		for !f.leader.batcher.pacer.AddWrites(100) {
 			time.Sleep(wakeup.GetTickDelay(appendPeriod, appendLead))
 		}
 		time.Sleep(wakeup.GetTickDelay(appendPeriod, appendLead) + time.Microsecond)

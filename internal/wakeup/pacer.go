@@ -9,13 +9,15 @@ const (
 	// probeWindow is the length of each of the two probes that start a cycle of cycleWindowCount windows.
 	probeWindow      = 64 * time.Millisecond
 	cycleWindowCount = 16
+	// minUnpacedCount is what 3,000 writes a second leave in Pacer.unpacedCount. Fewer would hardly share a tick.
+	minUnpacedCount = 384
 )
 
 // Pacer decides whether writes may wait for a tick. Waiting saves CPU time, but lowers the throughput
 // of callers that send a write only when an earlier one is answered. Their rate shows that: about once
 // a second, one window is never paced and the next one always is. The other windows are paced unless the
 // first had an eighth more writes than the second. Windows follow the wall clock, so clients and nodes
-// probe together. The zero value is ready, and does not pace before its first probe.
+// probe together. Nothing is paced at a low rate, or before the first probe. The zero value is ready.
 type Pacer struct {
 	mutex sync.Mutex
 	cycle int64
@@ -37,8 +39,8 @@ func (p *Pacer) AddWrites(count int) (isPaced bool) {
 		return false
 	case 1:
 		p.pacedCount += uint64(count)
-		return true
+		return p.unpacedCount >= minUnpacedCount
 	default:
-		return 8*p.unpacedCount < 9*p.pacedCount
+		return p.unpacedCount >= minUnpacedCount && 8*p.unpacedCount < 9*p.pacedCount
 	}
 }

@@ -35,6 +35,7 @@ func TestPacerFollowsTheKindOfLoad(t *testing.T) {
 		require.Equal(t, 1, countPacedWindows(&p, 2, 1300, 1000), "closed loop")
 		require.Equal(t, cycleWindowCount-1, countPacedWindows(&p, 3, 1000, 1000), "open loop again")
 		p.cycle += 10
-		require.Equal(t, 1, countPacedWindows(&p, 1, 13, 10), "after the clock was set back")
+		require.Equal(t, 1, countPacedWindows(&p, 1, 500, 400), "after the clock was set back")
+		require.Zero(t, countPacedWindows(&p, 4, 150, 150), "low rate")
 	})
 }
