@@ -165,6 +165,13 @@ func (s *Service) Close() {
 	s.connections.close()
 }
 
+// CountCatalogGroups returns the size of this node's catalog, which is empty without a meta replica.
+func (s *Service) CountCatalogGroups() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.catalog.Groups)
+}
+
 // Done is closed after Close or a fatal error.
 func (s *Service) Done() <-chan struct{} { return s.ctx.Done() }
 

@@ -214,9 +214,10 @@ func (s *server) getInstance() (*instance, error) {
 	return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s is recovering its store or stopping", s.config.Advertise)
 }
 
+// countReplicas counts four groups of the catalog as one replica, since they take as much memory.
 func (s *server) countReplicas() int {
 	if current := s.instance.Load(); current != nil {
-		return current.node.CountReplicas()
+		return current.node.CountReplicas() + current.placement.CountCatalogGroups()/4
 	}
 	return 0
 }

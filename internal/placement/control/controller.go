@@ -15,6 +15,7 @@ package control
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -163,15 +164,7 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 	for _, record := range committed.Stores {
 		c.getOrAddStore(record.Id).record = record
 	}
-	for _, record := range committed.Groups {
-		g := c.addGroup(record.Config, record.TargetStoreIds)
-		g.trackFounders(record.InitialConfig)
-		c.predecessors.setPredecessors(g, record.PredecessorIds)
-		c.setReplacedLogs(g, record.ReplacedLogs)
-		g.isRetired = record.IsRetired
-		g.minDeletionVersion, g.hasDeletionAttempt = record.MinDeletionVersion, record.HasDeletionAttempt
-		g.restorePin(record.PinDeadlineUnixMs, now)
-	}
+	c.loadGroups(committed.ListRecords())
 	if c.groups[catalog.MetaGroupID] == nil {
 		founders := slices.Sorted(slices.Values(catalog.ListVoters(metaConfig)))
 		c.dirtyGroups[catalog.MetaGroupID] = c.addGroup(metaConfig, founders)
@@ -184,6 +177,34 @@ func New(committed *catalog.Catalog, metaConfig *pb.Descriptor, deadAfter time.D
 		s.wait = startReportWait(now)
 	}
 	return c
+}
+
+// loadGroups is addGroup for a whole catalog. A failover waits for it, so it fills the three indexes concurrently.
+func (c *Controller) loadGroups(records []*metapb.Group) {
+	groups := make([]group, len(records))
+	var indexing sync.WaitGroup
+	defer indexing.Wait()
+	indexUserGroups := func(add func(*metapb.Group, *group)) {
+		indexing.Go(func() {
+			for index, record := range records {
+				if record.Config.GroupId != catalog.MetaGroupID {
+					add(record, &groups[index])
+				}
+			}
+		})
+	}
+	indexUserGroups(func(record *metapb.Group, g *group) { c.groupsByName[record.Config.Name] = g })
+	indexUserGroups(func(record *metapb.Group, _ *group) { c.allocator.Assign(record.Config.GroupId, record.TargetStoreIds) })
+	for index, record := range records {
+		g := &groups[index]
+		c.initializeGroup(g, record.Config, record.TargetStoreIds)
+		g.trackFounders(record.InitialConfig)
+		c.predecessors.setPredecessors(g, record.PredecessorIds)
+		c.setReplacedLogs(g, record.ReplacedLogs)
+		g.isRetired = record.IsRetired
+		g.minDeletionVersion, g.hasDeletionAttempt = record.MinDeletionVersion, record.HasDeletionAttempt
+		g.restorePin(record.PinDeadlineUnixMs, c.now)
+	}
 }
 
 // AddFounderAddress supplies the address of a store that has never reported.
@@ -264,10 +285,15 @@ func (c *Controller) sweep() {
 	c.balance()
 }
 
-func (c *Controller) addGroup(config *pb.Descriptor, target []uint64) *group {
-	g := &group{id: config.GroupId, config: config, target: target, isRecorded: true}
+func (c *Controller) initializeGroup(g *group, config *pb.Descriptor, target []uint64) {
+	g.id, g.config, g.target, g.isRecorded = config.GroupId, config, target, true
 	c.refreshGroup(g)
 	c.groups[g.id], c.individuals = g, append(c.individuals, g)
+}
+
+func (c *Controller) addGroup(config *pb.Descriptor, target []uint64) *group {
+	g := &group{}
+	c.initializeGroup(g, config, target)
 	if g.id != catalog.MetaGroupID {
 		c.groupsByName[config.Name] = g
 		c.allocator.Assign(g.id, target)
