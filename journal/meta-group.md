@@ -44,7 +44,8 @@ before anyone has heard of it, a second init can win; the first node then exits 
 **A foreign directory is fatal only against a majority** of the other join addresses, and only before the first
 successful report. Otherwise one node started on the wrong directory would stop the healthy ones.
 
-**Reports are deltas in a session.** Any error starts a new session with a full list, in pages of 4,000. Listing 20,000
+**Reports are deltas in a session.** A refusal starts a new session with a full list, in pages of 4,000; after a timeout the
+session [resumes](controller-growth.md#reports). Listing 20,000
 replicas every second would cost about 2% of a core (an estimate, at 1 us each), so a node lists them only when its
 replica, leader or election count has changed, every 5 s while its bytes change, and otherwise every 15 s.
 

@@ -66,7 +66,8 @@ A leadership transfer is an election, so balancing must leave a healthy cluster 
 
 Events queue single groups, and one sweep per second visits all of them to find what silence causes. The first sweep read
 each group's descriptor and looked its stores up by ID; a profile of the 1,000-node simulation showed those cache misses
-at the top. The sweep now reads only the group's own struct.
+at the top. The sweep then read only the group's own struct, which gave the figures below. It now visits
+[cohorts](controller-growth.md).
 
 | `BenchmarkController`, on a busy machine | Idle, per second | New leader, all reports | Snapshot |
 |---|---|---|---|

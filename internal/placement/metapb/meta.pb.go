@@ -1216,7 +1216,7 @@ type ReportRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Status    *api.NodeStatus        `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	SessionId uint64                 `protobuf:"fixed64,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	// Counts the session's requests from 0.
+	// Counts the session's requests from 0. After a gap, the request repeats the failed one's replicas.
 	Sequence uint64           `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Replicas []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Another page follows at once.

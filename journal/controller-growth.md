@@ -1,0 +1,67 @@
+# The controller at a million groups
+
+## Problem
+
+With 12 nodes and 20,000, 200,000, 400,000 and 600,000 groups, a meta failover took 2.6, 3.4, 22 and 79 s, and a restart of all
+nodes 2, 11, 48 and over 160 s. At 1,000,000, one client's `OpenGroups` took the meta leader down for 3 minutes.
+
+The controller alone, 400,000 groups on 12 stores, one run each on an overloaded machine:
+
+| Under the meta leader's lock | Before | After |
+|---|---|---|
+| A sweep, while the first reports are awaited (every second) | 1,280 ms | under 0.1 ms |
+| Counting health in that state (every second, and for each status) | 1,530 ms | under 0.1 ms, and 45-135 ms to name the first 20 groups |
+| A sweep of a healthy cluster | 120 ms | under 0.1 ms |
+| The status of a healthy cluster | 900 ms | 0.1 ms |
+| All first reports (1,200,000 replicas) | 5.2 s | 3.7-4.2 s |
+
+A new controller knows no replica, so every group was unsettled and unknown, and the work of each second took longer than a
+second. A page of a report then waited for more than its 3 s, the node began a new session at its first page, and the state never ended.
+Probes waited for the same lock, so the nodes also concluded that there was no leader.
+
+## Cohorts
+
+| Option | Verdict |
+|---|---|
+| Sweep a slice of the groups per round | Still a second of CPU per sweep, and tallies and counts that mix different times |
+| Per-store lists, revisited when the store changes | A store's liveness touches a quarter of all groups, 12 times in a takeover. Health also depends on time, space and zone limits, and each would need a trigger |
+| Judge one group for all that look alike | Chosen |
+
+A cohort holds the groups with equal stores, leader, problems and missing replicas. There are a few per copyset. Nothing about a *store*
+is cached, so no change of a store needs a trigger, and the rules for health and repair are the former functions, called on one member.
+The only duty is to detach a group before changing it. A group with anything unusual (a move, damage, a deadline) stays an individual and is
+visited as before. A seeded test compares the cohorts with a recomputation from every group. Its first version missed three of the omitted
+`detach` calls that were tried, because simulated actions complete at once; it now compares while they are in flight.
+
+Balancing takes the cohorts in turns. Taking one after the other would spend a receiver's whole quota on one donor.
+
+## Reports
+
+After a timeout the node sends the unconfirmed replicas again under the *next* sequence number, and the leader accepts the gap.
+Repeating the number was the first idea, but a delayed original could then overwrite its retry. No field is new: a leader of a8ff57eb
+ends the session at a gap, as it always did. The rest of an interrupted report may be old, so it never makes a node live; a fresh scan does.
+
+Liveness needed no clock of its own. A report that waits for the lock is applied before the next plan, even if its sender has timed out.
+Probes have a separate lock, and a plan that takes over 100 ms is followed by an equal pause.
+
+The first reports of 3,000,000 replicas take about 2 us each, mostly cache misses, so no tuning brings them under 5 s. But a creation needs only
+stores that answer, so it uses those whose first report has begun. Everything that concludes from a replica's absence still waits for the last page.
+What remains of a failover is the election and building the controller: 1.9 s for 400,000 groups, 1.4-1.7 s in ID order, and 0.6-1.4 s with the
+three indexes filled concurrently (two runs each, same machine).
+
+## Lookups
+
+A client sent all its requests of 10,000 names at once. They timed out together after 750 ms, each then went to every meta replica, and the
+stale answers made the client ask every other node. Now a client sends them in sequence, a node forwards one large lookup at a time and starts the
+timeout only then, and a meta replica answers one at a time, releasing the lock every 500 names.
+
+## Memory
+
+A group takes 0.63 KiB on a meta follower and 1.35 KiB on the leader, and a replica 4.9 KiB (heap profiles at 400,000 groups). The default budget counts four groups as a replica.
+
+## Not done
+
+- Groups that are being moved are individuals. Rebuilding a node visits all its groups each second, and those that wait for a copy slot every 100 ms.
+- A node lists all its replicas to find the changed ones, and a lost store's directory makes each of its node's reports visit all groups.
+- The first listing after a creation sorts all names under the lock.
+- Most of a restart is now the nodes' own recovery and elections, among which the meta group has no priority.
