@@ -41,13 +41,23 @@ After a timeout the node sends the unconfirmed replicas again under the *next* s
 Repeating the number was the first idea, but a delayed original could then overwrite its retry. No field is new: a leader of a8ff57eb
 ends the session at a gap, as it always did. The rest of an interrupted report may be old, so it never makes a node live; a fresh scan does.
 
-Liveness needed no clock of its own. A report that waits for the lock is applied before the next plan, even if its sender has timed out.
-Probes have a separate lock, and a plan that takes over 100 ms is followed by an equal pause.
+Liveness needed no clock of its own. A report that waits for the lock is applied before the next plan, even if its sender has timed out,
+and probes have a separate lock. The remaining cause was on the node: while it sent 50,000 snapshots, listing its 100,000 replicas took 6.6 s, and it
+counted as down again and again. It now sends an empty page each second of a listing, at most one per 10,000 replicas, so that hung workers still end its liveness.
 
 The first reports of 3,000,000 replicas take about 2 us each, mostly cache misses, so no tuning brings them under 5 s. But a creation needs only
 stores that answer, so it uses those whose first report has begun. Everything that concludes from a replica's absence still waits for the last page.
 What remains of a failover is the election and building the controller: 1.9 s for 400,000 groups, 1.4-1.7 s in ID order, and 0.6-1.4 s with the
 three indexes filled concurrently (two runs each, same machine).
+
+## Rebuilding a node
+
+Groups that move are individuals, and a sweep of the 95,000 of a wiped node took about 0.6 s. One run each, 400,000 groups:
+
+| | Replicas rebuilt per second | Creating a group meanwhile |
+|---|---|---|
+| A slow plan is followed by an equal pause (wrong: every round then included a sweep) | 290 | 3.4 s |
+| It postpones only the sweeps, and groups wait for a copy slot in their store's queue, instead of retrying every 100 ms | 800-1,150 | 0.1 s |
 
 ## Lookups
 
@@ -61,7 +71,7 @@ A group takes 0.63 KiB on a meta follower and 1.35 KiB on the leader, and a repl
 
 ## Not done
 
-- Groups that are being moved are individuals. Rebuilding a node visits all its groups each second, and those that wait for a copy slot every 100 ms.
+- A rebuild's sweeps visit all groups of the node, in a quarter of the leader's time. Cohorts of waiting groups would end that.
 - A node lists all its replicas to find the changed ones, and a lost store's directory makes each of its node's reports visit all groups.
 - The first listing after a creation sorts all names under the lock.
 - Most of a restart is now the nodes' own recovery and elections, among which the meta group has no priority.

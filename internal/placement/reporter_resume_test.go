@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -92,4 +94,29 @@ func TestInterruptedReportResumes(t *testing.T) {
 		require.Equal(t, pagedReplicaCount, l.countAtLastPage)
 		require.Equal(t, expectedSessionCount, l.sessionCount)
 	}
+}
+
+// slowListingNode ends its listing only when isDone is closed.
+type slowListingNode struct {
+	Node
+	isDone chan struct{}
+}
+
+func (n *slowListingNode) ListReplicas(context.Context) ([]*pb.ReplicaSummary, error) {
+	<-n.isDone
+	return nil, nil
+}
+
+func TestSlowListingSendsABoundedNumberOfHeartbeats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node, heartbeatCount := &slowListingNode{isDone: make(chan struct{})}, 0
+		time.AfterFunc(time.Minute, func() { close(node.isDone) })
+		r := &reporter{Service: &Service{node: node}}
+		_, err := r.listReplicas(t.Context(), 10, func() error {
+			heartbeatCount++
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, 10, heartbeatCount)
+	})
 }

@@ -194,3 +194,24 @@ func TestGroupIsCreatedWhileTheFirstReportsAreIncomplete(t *testing.T) {
 	require.True(t, s.controller.IsCreated(groupID))
 	require.Equal(t, 3, s.actionCounts[metapb.Action_KIND_CREATE], "an unreported replica is not missing")
 }
+
+func TestRebuildAndLivenessProceedWhileSweepsArePostponed(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(t, 1, 4)
+	s.createGroups(3000)
+	s.run(settleTime)
+	s.setUp(s.nodes[3], false)
+	replicaCount, successor := len(s.nodes[3].replicas), s.startStore(3)
+	require.Greater(t, replicaCount, 2*maxCopyCount)
+	for len(successor.replicas) == 0 {
+		s.step()
+	}
+	require.LessOrEqual(t, len(s.controller.queue.delayed), maxCopyCount, "the groups beyond maxCopyCount are not retried")
+	s.controller.RecordPlanDuration(time.Hour)
+	s.run(livenessTimeout)
+	require.Len(t, successor.replicas, replicaCount)
+	s.setUp(s.nodes[2], false)
+	s.run(livenessTimeout + sweepInterval + RetryInterval)
+	require.False(t, s.controller.isLive(s.nodes[2].status.StoreId))
+	require.True(t, s.now.Before(s.controller.minSweepTime))
+}

@@ -31,8 +31,9 @@ const (
 	// RetryInterval is the longest time that may pass between calls of Plan.
 	RetryInterval = 100 * time.Millisecond
 
-	livenessTimeout = 4 * ReportInterval
-	sweepInterval   = time.Second
+	livenessTimeout  = 4 * ReportInterval
+	sweepInterval    = time.Second
+	maxSweepInterval = 10 * time.Second
 	// maxGroupsPerMutation keeps a record below api.MaxBatchBytes.
 	maxGroupsPerMutation = 4000
 )
@@ -83,9 +84,10 @@ type group struct {
 	// campaignDeadline is nonzero from creation until the first campaign ends.
 	campaignDeadline time.Time
 
-	busy    bool // an action other than a creation or removal is in flight
-	queued  bool // in reconcileQueue.ready
-	delayed bool // in reconcileQueue.delayed
+	busy       bool // an action other than a creation or removal is in flight
+	queued     bool // in reconcileQueue.ready
+	delayed    bool // in reconcileQueue.delayed
+	awaitsCopy bool // in a store's copyQueue
 	// copyTarget is the store whose copy budget the group holds copyBytes of.
 	copyTarget *store
 	copyBytes  uint64
@@ -116,9 +118,9 @@ type Controller struct {
 	queue        reconcileQueue
 
 	// issuerToken is 0 until this controller has started its api.GroupIDRange.
-	issuerToken          uint64
-	directoryVersion     uint64
-	lastSweep, nextSweep time.Time
+	issuerToken                        uint64
+	directoryVersion                   uint64
+	lastSweep, nextSweep, minSweepTime time.Time
 	// pauseEndTime is that of the last sweep that followed the previous one by more than minPauseDuration.
 	pauseEndTime time.Time
 
@@ -227,10 +229,12 @@ type Plan struct {
 func (c *Controller) Plan(now time.Time) Plan {
 	c.advanceTime(now)
 	if !now.Before(c.nextSweep) {
-		c.sweep()
+		if c.refreshStores(); !now.Before(c.minSweepTime) {
+			c.sweep()
+		}
 		c.nextSweep = now.Add(sweepInterval)
 	}
-	for _, g := range c.queue.takeReady(now) {
+	for _, g := range c.queue.takeReady(now, c.stores) {
 		g.queued = false
 		if !g.isDeleted {
 			c.reconcile(g)
@@ -241,13 +245,23 @@ func (c *Controller) Plan(now time.Time) Plan {
 	return Plan{Mutations: c.takeMutations(), Batches: c.actions.takeBatches(&c.storeTable)}
 }
 
+// RecordPlanDuration postpones the sweeps after a slow Plan, as while a large node is being rebuilt,
+// so that they take about a quarter of the time. Liveness and the work that events cause do not wait.
+func (c *Controller) RecordPlanDuration(duration time.Duration) {
+	if duration > sweepInterval/4 {
+		c.minSweepTime = c.now.Add(min(4*duration, maxSweepInterval))
+	}
+}
+
 // IsWarm reports whether every store has had the time to report. Until then the
 // controller cannot tell live stores from dead ones.
 func (t *timeline) IsWarm() bool { return t.warm }
 
 // sweep finds the work that no event announces, such as that caused by a store's silence.
 func (c *Controller) sweep() {
-	c.refreshStores()
+	for _, s := range c.stores {
+		s.tally = tally{}
+	}
 	c.formCohorts(c.now)
 	if !c.warm {
 		return

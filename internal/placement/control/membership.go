@@ -208,7 +208,7 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 			if g.reserveCopy(c.stores[storeID]) {
 				return buildChange(pb.MembershipChange_KIND_ADD_LEARNER, storeID)
 			}
-			c.queue.delay(g)
+			c.queue.awaitCopy(g, c.stores[storeID])
 		}
 	}
 	return nil

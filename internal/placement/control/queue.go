@@ -22,8 +22,15 @@ func (q *reconcileQueue) delay(g *group) {
 	}
 }
 
-// takeReady empties the ready list, to which it first adds the delayed groups if they are due. The caller clears group.queued.
-func (q *reconcileQueue) takeReady(now time.Time) (ready []*group) {
+// awaitCopy delays g until s has room for another learner.
+func (*reconcileQueue) awaitCopy(g *group, s *store) {
+	if !g.awaitsCopy {
+		g.awaitsCopy, s.copyQueue = true, append(s.copyQueue, g)
+	}
+}
+
+// takeReady empties the ready list, to which it first adds the delayed and waiting groups that are due. The caller clears group.queued.
+func (q *reconcileQueue) takeReady(now time.Time, stores map[uint64]*store) (ready []*group) {
 	if !now.Before(q.nextRetry) {
 		q.nextRetry = now.Add(RetryInterval)
 		for _, g := range q.delayed {
@@ -31,6 +38,14 @@ func (q *reconcileQueue) takeReady(now time.Time) (ready []*group) {
 			q.enqueue(g)
 		}
 		q.delayed = nil
+		for _, s := range stores {
+			count := min(len(s.copyQueue), maxCopyCount-s.copyCount)
+			for _, g := range s.copyQueue[:count] {
+				g.awaitsCopy = false
+				q.enqueue(g)
+			}
+			s.copyQueue = s.copyQueue[count:]
+		}
 	}
 	ready, q.ready = q.ready, nil
 	return ready

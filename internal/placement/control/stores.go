@@ -42,6 +42,8 @@ type store struct {
 	// The learners that are catching up on this store, and their logs' size.
 	copyCount int
 	copyBytes uint64
+	// copyQueue holds the groups that wait for a share of the copy budget. It may be outdated.
+	copyQueue []*group
 	// unreportedBytes is the size of the copies that have finished since the last report.
 	unreportedBytes uint64
 	// joinTime is when this controller registered the store as a new one, or zero.
@@ -109,7 +111,7 @@ func (s *store) isPreferred() bool { return s.isAvailable() && !s.isDegraded() &
 
 func (s *store) hasSpace() bool { return !health.IsFull(s.status.GetSpace()) }
 
-// refreshStores updates liveness, and resets the tallies for countGroups.
+// refreshStores updates liveness.
 func (c *Controller) refreshStores() {
 	// After a pause of this process, the stores' silence may be its own.
 	if c.now.Sub(c.lastSweep) > minPauseDuration {
@@ -122,7 +124,6 @@ func (c *Controller) refreshStores() {
 				s.wait = startReportWait(c.now)
 			}
 		}
-		s.tally = tally{}
 	}
 	c.refreshCandidates()
 }
