@@ -247,3 +247,32 @@ func TestOperatorAcceptsAPossibleImageAcrossAnotherMount(t *testing.T) {
 		require.True(t, n.directory.GetRecord().IsCopy, "the acceptance applies to one start")
 	}, withRealDirectory)
 }
+
+// The declaration is false, and the image has forgotten records that only the declared node still has.
+func TestReturnedVoterAcknowledgesNoEntryThatContradictsItsCommittedOnes(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g := c.createGroup()
+		holder, lagging, restored := c.nodes[0], c.nodes[1], c.nodes[2]
+		lagging.stop()
+		image, holderID := restored.takeCrashImage(1), holder.StoreID()
+		for range 10 {
+			g.appendRecords([]byte("lost"))
+		}
+		c.stopNodes()
+		restored.baseFS = image
+		restored.startAfterReboot()
+		lagging.start()
+		time.Sleep(5 * time.Second)
+		require.NoError(t, restored.OmitLostStores(t.Context(), []uint64{holderID}))
+		g.appendRecords([]byte("new"))
+		restored.stop()
+		holder.start()
+		time.Sleep(20 * time.Second)
+		require.EqualValues(t, 1, holder.GetStatus().HaltedReplicaCount)
+		_, err := g.getStatus(holder, api.Consistency_CONSISTENCY_FOLLOWER)
+		require.Error(t, err)
+		// A leader would need the holder's acknowledgement.
+		_, err = g.getStatus(lagging, api.Consistency_CONSISTENCY_LEADER)
+		require.Error(t, err)
+	})
+}

@@ -36,7 +36,7 @@ type haltState struct {
 	committedIndex uint64
 	// retryTick is 0 if only resumeApply, a snapshot or a restart ends the halt.
 	retryTick uint64
-	// isVoteOnly is set after a panic, which any other message might repeat.
+	// isVoteOnly is set after a panic, which any other message might repeat, and by haltIfDiverged.
 	isVoteOnly bool
 	// isRetired makes the halt permanent. The replica is closed: see Set.Retire.
 	isRetired bool
@@ -59,6 +59,26 @@ func (r *replica) haltApply(cause error) {
 	if r.leader != nil {
 		r.raft.StepDown()
 	}
+}
+
+// haltIfDiverged reports whether a leader's append contradicts a committed entry, which Raft would acknowledge without a comparison.
+// The group has then lost that entry, as when the only other voter that had it was restored from an image.
+func (r *replica) haltIfDiverged(envelope *Envelope) bool {
+	commit := r.raft.GetCommit()
+	if envelope.Index >= commit || envelope.Term < r.raft.GetTerm() {
+		return false
+	}
+	sent := entryID{envelope.Index, envelope.LogTerm}
+	if count := min(commit-envelope.Index, uint64(len(envelope.Entries))); count > 0 {
+		sent = entryID{envelope.Index + count, envelope.Entries[count-1].GetTerm()}
+	}
+	// A truncated entry has term 0.
+	if ownTerm := r.getEntryID(sent.index).term; sent.term == ownTerm || (ownTerm == 0 && sent.term <= r.getEntryID(commit).term) {
+		return false
+	}
+	r.haltApply(fmt.Errorf("the leader has replaced the committed entry %d by one of term %d, so the group has lost records that this replica holds", sent.index, sent.term))
+	r.halt.retryTick, r.halt.isVoteOnly = 0, true
+	return true
 }
 
 func (r *replica) recordHalt(cause error, logAttributes ...any) {
