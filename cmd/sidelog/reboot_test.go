@@ -112,6 +112,40 @@ func TestRolloutOntoEmptyDisksLosesNoRecord(t *testing.T) {
 	}
 }
 
+// The meta group cannot elect, as in a slow failover, because its other voters have rebooted and wait for the former store.
+func TestEmptyNodeThatReachesEveryOtherIsNotReadyWithoutAMetaLeader(t *testing.T) {
+	t.Parallel()
+	sh, cluster := startAfterPowerLoss(t, 3, 1)
+	empty := cluster.Nodes[2]
+	require.NoError(t, empty.Wipe())
+	devtest.StartNodes(t, empty)
+	ctx, cancel := context.WithTimeout(t.Context(), 12*time.Second)
+	defer cancel()
+	require.ErrorIs(t, empty.WaitUntilCaughtUp(ctx), context.DeadlineExceeded)
+	sh.run("node", "mark-lost", empty.Advertise)
+	require.NoError(t, empty.WaitUntilCaughtUp(t.Context()))
+}
+
+func TestColdStartCompletesWithAnEmptyDisk(t *testing.T) {
+	t.Parallel()
+	for emptyIndex := range 2 {
+		t.Run(fmt.Sprint("node ", emptyIndex), func(t *testing.T) {
+			t.Parallel()
+			sh, cluster := startCluster(t, devcluster.Config{})
+			sh.run("group", "create", "events")
+			sh.withInput("first").run("append", "events")
+			sh.run("node", "safe-to-stop", cluster.Nodes[emptyIndex].Advertise, "--wait")
+			devtest.KillNodes(t, cluster.Nodes...)
+			require.NoError(t, cluster.Nodes[emptyIndex].Wipe())
+			for _, node := range cluster.Nodes {
+				devtest.StartNodes(t, node)
+				require.NoError(t, node.WaitUntilCaughtUp(t.Context()))
+			}
+			require.Equal(t, "first\n", sh.run("read", "events", "--from", "0"))
+		})
+	}
+}
+
 func TestColdStartCompletesIfEachNodeWaitsForTheReadinessOfThePreviousOne(t *testing.T) {
 	t.Parallel()
 	sh, cluster := startCluster(t, devcluster.Config{})

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -43,6 +44,8 @@ type leaderRoute struct {
 type locator struct {
 	versionWarning sync.Once
 	searches       singleflight.Group
+	// hasFoundDownNode means that a search has failed in which an address did not answer.
+	hasFoundDownNode atomic.Bool
 
 	mu            sync.Mutex
 	route         *leaderRoute
@@ -82,6 +85,7 @@ func (l *locator) recordSearch(address string, unreachable []string) {
 	defer l.mu.Unlock()
 	if address == "" {
 		l.unreachable = unreachable
+		l.hasFoundDownNode.CompareAndSwap(false, len(unreachable) > 0)
 		if l.missingSince.IsZero() {
 			l.missingSince = time.Now()
 		}
