@@ -41,9 +41,12 @@ that a rebooted D sends. If D stays down, A and B cannot tell that it exists, so
 | Release a8ff57eb, cluster version 4 | No frame or stored field is new. Such a node refuses the call, and keeps waiting. |
 | C returns | Its first connection ends the declaration. It is an ordinary lagging voter. |
 | C still runs | The command is refused if a waiting node awaits C and any node reaches it. |
-| C runs behind a partition from all nodes or returns, and B is an image | The declaration was false. C may have led a term that only B knew. The added 2²⁰ keeps it from sharing a term with the new leader, and from overwriting later records. It may still serve follower reads of the records that the group has lost, until it is replaced. If C resumes as a leader in the moment between the reports and the election, it can also complete a quorum of 5 with B's forgotten acknowledgement. |
+| C runs behind a partition from all nodes or returns, and B is an image | The declaration was false. C may have led a term that only B knew. The added 2²⁰ keeps it from sharing a term with the new leader, and from overwriting later records. Its replica halts at the first append that contradicts a committed entry, and may serve follower reads of the lost records until then. If C resumes as a leader in the moment between the reports and the election, it can also complete a quorum of 5 with B's forgotten acknowledgement. |
 
 The last row is the limit. It takes a restored image and a false declaration, whereas `--trust-disk` fails with the image alone.
+
+A test with ext4 images showed that the halt is needed. Raft answers an append below its commit index with that index, and compares nothing. C so acknowledged
+later records that it never stored, while B, which C's handshake had exposed, restarted as a new store. Those records had one copy. The group is now unavailable instead, until `recover group`.
 
 ## Options
 

@@ -23,6 +23,16 @@ Decisions within that:
 Three nodes with 20,000 idle groups, on a machine with a load average near 50: a node served after 0.6 to 1.3 s, and was ready after 4.9 to 6.4 s (restart),
 5.1 to 9.3 s (reboot) and 4.5 s (all three after a kill). Seven starts, none of which needed the 15 s.
 
+## An empty node without a meta leader
+
+It was ready after 5 s, so a rollout onto empty disks continued during a slow failover.
+
+| Option | Result |
+|---|---|
+| Wait while every meta voter answers | A cold start stops at an empty node if the meta group needs an operator |
+| Wait while every known node answers | A node that has left the cluster stays known, so most clusters would never wait |
+| **Chosen:** the latter, and at least 30 s | A cold start takes 30 s more for each empty disk. The answer is not latched, so a meta leader can withdraw it. |
+
 ## `--trust-disk`
 
 The flag replaces the mount ID with a constant, so it needs no new stored field, and removing it reads as one reboot.
