@@ -91,3 +91,6 @@ const (
 func IsBulk(sizeBytes, recordCount int) bool {
 	return sizeBytes >= minBulkBytes && (sizeBytes > maxSmallBatchBytes || sizeBytes >= recordCount*minBulkRecordBytes)
 }
+
+// LinkMarkerPrefix starts LinkRecordRequest.Marker.
+const LinkMarkerPrefix = ".partial-"

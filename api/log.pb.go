@@ -3292,6 +3292,131 @@ func (x *ReadRecordResponse) GetGroupId() uint64 {
 	return 0
 }
 
+type LinkRecordRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	GroupId uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The call waits until the node's replica has this record.
+	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Must equal Record.digest.
+	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Absolute, without symbolic links. If it exists, the call fails with CODE_CONFLICT.
+	Path string `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
+	// The name of a file that the caller has created beside path: ".partial-" and a random suffix.
+	// It proves that the caller sees the same directory as the node, and may write to it.
+	Marker        string `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkRecordRequest) Reset() {
+	*x = LinkRecordRequest{}
+	mi := &file_api_log_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkRecordRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkRecordRequest) ProtoMessage() {}
+
+func (x *LinkRecordRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkRecordRequest.ProtoReflect.Descriptor instead.
+func (*LinkRecordRequest) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *LinkRecordRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *LinkRecordRequest) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *LinkRecordRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *LinkRecordRequest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *LinkRecordRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *LinkRecordRequest) GetMarker() string {
+	if x != nil {
+		return x.Marker
+	}
+	return ""
+}
+
+type LinkRecordResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkRecordResponse) Reset() {
+	*x = LinkRecordResponse{}
+	mi := &file_api_log_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkRecordResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkRecordResponse) ProtoMessage() {}
+
+func (x *LinkRecordResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_log_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkRecordResponse.ProtoReflect.Descriptor instead.
+func (*LinkRecordResponse) Descriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{40}
+}
+
 type SubscribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Starts following each group from from_offset, on this node's replica.
@@ -3303,7 +3428,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3315,7 +3440,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[39]
+	mi := &file_api_log_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3453,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{39}
+	return file_api_log_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SubscribeRequest) GetAdd() []*ReadRequest {
@@ -3355,7 +3480,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3367,7 +3492,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[40]
+	mi := &file_api_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3380,7 +3505,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{40}
+	return file_api_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SubscribeEvent {
@@ -3404,7 +3529,7 @@ type SubscribeEvent struct {
 
 func (x *SubscribeEvent) Reset() {
 	*x = SubscribeEvent{}
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3416,7 +3541,7 @@ func (x *SubscribeEvent) String() string {
 func (*SubscribeEvent) ProtoMessage() {}
 
 func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[41]
+	mi := &file_api_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,7 +3554,7 @@ func (x *SubscribeEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeEvent.ProtoReflect.Descriptor instead.
 func (*SubscribeEvent) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{41}
+	return file_api_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SubscribeEvent) GetGroup() string {
@@ -3487,7 +3612,7 @@ type CommandRequest struct {
 
 func (x *CommandRequest) Reset() {
 	*x = CommandRequest{}
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3624,7 @@ func (x *CommandRequest) String() string {
 func (*CommandRequest) ProtoMessage() {}
 
 func (x *CommandRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[42]
+	mi := &file_api_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3637,7 @@ func (x *CommandRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandRequest.ProtoReflect.Descriptor instead.
 func (*CommandRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{42}
+	return file_api_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CommandRequest) GetGroup() string {
@@ -3693,7 +3818,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +3830,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[43]
+	mi := &file_api_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +3843,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{43}
+	return file_api_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Restore) GetId() []byte {
@@ -3761,7 +3886,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +3898,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[44]
+	mi := &file_api_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +3911,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{44}
+	return file_api_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RestoreStatus) GetId() []byte {
@@ -3821,7 +3946,7 @@ type Skip struct {
 
 func (x *Skip) Reset() {
 	*x = Skip{}
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3833,7 +3958,7 @@ func (x *Skip) String() string {
 func (*Skip) ProtoMessage() {}
 
 func (x *Skip) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[45]
+	mi := &file_api_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3846,7 +3971,7 @@ func (x *Skip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skip.ProtoReflect.Descriptor instead.
 func (*Skip) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{45}
+	return file_api_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Skip) GetToOffset() uint64 {
@@ -3867,7 +3992,7 @@ type Truncate struct {
 
 func (x *Truncate) Reset() {
 	*x = Truncate{}
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3879,7 +4004,7 @@ func (x *Truncate) String() string {
 func (*Truncate) ProtoMessage() {}
 
 func (x *Truncate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[46]
+	mi := &file_api_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3892,7 +4017,7 @@ func (x *Truncate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Truncate.ProtoReflect.Descriptor instead.
 func (*Truncate) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{46}
+	return file_api_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Truncate) GetBeforeOffset() uint64 {
@@ -3926,7 +4051,7 @@ type SetCursor struct {
 
 func (x *SetCursor) Reset() {
 	*x = SetCursor{}
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4063,7 @@ func (x *SetCursor) String() string {
 func (*SetCursor) ProtoMessage() {}
 
 func (x *SetCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[47]
+	mi := &file_api_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4076,7 @@ func (x *SetCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCursor.ProtoReflect.Descriptor instead.
 func (*SetCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{47}
+	return file_api_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetCursor) GetName() string {
@@ -3991,7 +4116,7 @@ type DeleteCursor struct {
 
 func (x *DeleteCursor) Reset() {
 	*x = DeleteCursor{}
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +4128,7 @@ func (x *DeleteCursor) String() string {
 func (*DeleteCursor) ProtoMessage() {}
 
 func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[48]
+	mi := &file_api_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4141,7 @@ func (x *DeleteCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCursor.ProtoReflect.Descriptor instead.
 func (*DeleteCursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{48}
+	return file_api_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DeleteCursor) GetName() string {
@@ -4040,7 +4165,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_api_log_proto_msgTypes[49]
+	mi := &file_api_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +4177,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[49]
+	mi := &file_api_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +4190,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{49}
+	return file_api_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -4093,7 +4218,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_api_log_proto_msgTypes[50]
+	mi := &file_api_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4105,7 +4230,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[50]
+	mi := &file_api_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4118,7 +4243,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{50}
+	return file_api_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Seal) GetEpoch() uint64 {
@@ -4151,7 +4276,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_api_log_proto_msgTypes[51]
+	mi := &file_api_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4163,7 +4288,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[51]
+	mi := &file_api_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4176,7 +4301,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{51}
+	return file_api_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Retention) GetUseClusterDefault() bool {
@@ -4225,7 +4350,7 @@ type GetGroupRequest struct {
 
 func (x *GetGroupRequest) Reset() {
 	*x = GetGroupRequest{}
-	mi := &file_api_log_proto_msgTypes[52]
+	mi := &file_api_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4237,7 +4362,7 @@ func (x *GetGroupRequest) String() string {
 func (*GetGroupRequest) ProtoMessage() {}
 
 func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[52]
+	mi := &file_api_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4250,7 +4375,7 @@ func (x *GetGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{52}
+	return file_api_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetGroupRequest) GetGroup() string {
@@ -4284,7 +4409,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_api_log_proto_msgTypes[53]
+	mi := &file_api_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4296,7 +4421,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[53]
+	mi := &file_api_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4309,7 +4434,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{53}
+	return file_api_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Cursor) GetName() string {
@@ -4366,7 +4491,7 @@ type GroupStatus struct {
 
 func (x *GroupStatus) Reset() {
 	*x = GroupStatus{}
-	mi := &file_api_log_proto_msgTypes[54]
+	mi := &file_api_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4378,7 +4503,7 @@ func (x *GroupStatus) String() string {
 func (*GroupStatus) ProtoMessage() {}
 
 func (x *GroupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_log_proto_msgTypes[54]
+	mi := &file_api_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4391,7 +4516,7 @@ func (x *GroupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupStatus.ProtoReflect.Descriptor instead.
 func (*GroupStatus) Descriptor() ([]byte, []int) {
-	return file_api_log_proto_rawDescGZIP(), []int{54}
+	return file_api_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GroupStatus) GetGroup() string {
@@ -4854,7 +4979,15 @@ const file_api_log_proto_rawDesc = "" +
 	"\x12ReadRecordResponse\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.sidelog.v1.RecordR\x06record\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\x04R\agroupId\"g\n" +
+	"\bgroup_id\x18\x03 \x01(\x04R\agroupId\"\xa0\x01\n" +
+	"\x11LinkRecordRequest\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x12\n" +
+	"\x04path\x18\x05 \x01(\tR\x04path\x12\x16\n" +
+	"\x06marker\x18\x06 \x01(\tR\x06marker\"\x14\n" +
+	"\x12LinkRecordResponse\"g\n" +
 	"\x10SubscribeRequest\x12)\n" +
 	"\x03add\x18\x01 \x03(\v2\x17.sidelog.v1.ReadRequestR\x03add\x12(\n" +
 	"\x10remove_group_ids\x18\x02 \x03(\x04R\x0eremoveGroupIds\"G\n" +
@@ -4956,7 +5089,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x10_setting_version*?\n" +
 	"\vConsistency\x12\x16\n" +
 	"\x12CONSISTENCY_LEADER\x10\x00\x12\x18\n" +
-	"\x14CONSISTENCY_FOLLOWER\x10\x012\xb3\a\n" +
+	"\x14CONSISTENCY_FOLLOWER\x10\x012\x80\b\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.sidelog.v1.AppendRequest\x1a\x1a.sidelog.v1.AppendResponse\x12K\n" +
 	"\fAppendStream\x12\x1a.sidelog.v1.AppendRequests\x1a\x1b.sidelog.v1.AppendResponses(\x010\x01\x12C\n" +
@@ -4969,7 +5102,9 @@ const file_api_log_proto_rawDesc = "" +
 	"\n" +
 	"FindOffset\x12\x1d.sidelog.v1.FindOffsetRequest\x1a\x1e.sidelog.v1.FindOffsetResponse\x12M\n" +
 	"\n" +
-	"ReadRecord\x12\x1d.sidelog.v1.ReadRecordRequest\x1a\x1e.sidelog.v1.ReadRecordResponse0\x01\x12L\n" +
+	"ReadRecord\x12\x1d.sidelog.v1.ReadRecordRequest\x1a\x1e.sidelog.v1.ReadRecordResponse0\x01\x12K\n" +
+	"\n" +
+	"LinkRecord\x12\x1d.sidelog.v1.LinkRecordRequest\x1a\x1e.sidelog.v1.LinkRecordResponse\x12L\n" +
 	"\tSubscribe\x12\x1c.sidelog.v1.SubscribeRequest\x1a\x1d.sidelog.v1.SubscribeResponse(\x010\x01\x12>\n" +
 	"\aExecute\x12\x1a.sidelog.v1.CommandRequest\x1a\x17.sidelog.v1.GroupStatus\x12@\n" +
 	"\bGetGroup\x12\x1b.sidelog.v1.GetGroupRequest\x1a\x17.sidelog.v1.GroupStatusB Z\x1egithub.com/milvale/sidelog/apib\x06proto3"
@@ -4987,7 +5122,7 @@ func file_api_log_proto_rawDescGZIP() []byte {
 }
 
 var file_api_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_api_log_proto_goTypes = []any{
 	(Consistency)(0),             // 0: sidelog.v1.Consistency
 	(ImportCheck_State)(0),       // 1: sidelog.v1.ImportCheck.State
@@ -5030,25 +5165,27 @@ var file_api_log_proto_goTypes = []any{
 	(*FindOffsetResponse)(nil),   // 38: sidelog.v1.FindOffsetResponse
 	(*ReadRecordRequest)(nil),    // 39: sidelog.v1.ReadRecordRequest
 	(*ReadRecordResponse)(nil),   // 40: sidelog.v1.ReadRecordResponse
-	(*SubscribeRequest)(nil),     // 41: sidelog.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),    // 42: sidelog.v1.SubscribeResponse
-	(*SubscribeEvent)(nil),       // 43: sidelog.v1.SubscribeEvent
-	(*CommandRequest)(nil),       // 44: sidelog.v1.CommandRequest
-	(*Restore)(nil),              // 45: sidelog.v1.Restore
-	(*RestoreStatus)(nil),        // 46: sidelog.v1.RestoreStatus
-	(*Skip)(nil),                 // 47: sidelog.v1.Skip
-	(*Truncate)(nil),             // 48: sidelog.v1.Truncate
-	(*SetCursor)(nil),            // 49: sidelog.v1.SetCursor
-	(*DeleteCursor)(nil),         // 50: sidelog.v1.DeleteCursor
-	(*Fence)(nil),                // 51: sidelog.v1.Fence
-	(*Seal)(nil),                 // 52: sidelog.v1.Seal
-	(*Retention)(nil),            // 53: sidelog.v1.Retention
-	(*GetGroupRequest)(nil),      // 54: sidelog.v1.GetGroupRequest
-	(*Cursor)(nil),               // 55: sidelog.v1.Cursor
-	(*GroupStatus)(nil),          // 56: sidelog.v1.GroupStatus
-	nil,                          // 57: sidelog.v1.KeptLog.EndOffsetsByTermEntry
-	(*Error)(nil),                // 58: sidelog.v1.Error
-	(*Snapshot)(nil),             // 59: sidelog.v1.Snapshot
+	(*LinkRecordRequest)(nil),    // 41: sidelog.v1.LinkRecordRequest
+	(*LinkRecordResponse)(nil),   // 42: sidelog.v1.LinkRecordResponse
+	(*SubscribeRequest)(nil),     // 43: sidelog.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 44: sidelog.v1.SubscribeResponse
+	(*SubscribeEvent)(nil),       // 45: sidelog.v1.SubscribeEvent
+	(*CommandRequest)(nil),       // 46: sidelog.v1.CommandRequest
+	(*Restore)(nil),              // 47: sidelog.v1.Restore
+	(*RestoreStatus)(nil),        // 48: sidelog.v1.RestoreStatus
+	(*Skip)(nil),                 // 49: sidelog.v1.Skip
+	(*Truncate)(nil),             // 50: sidelog.v1.Truncate
+	(*SetCursor)(nil),            // 51: sidelog.v1.SetCursor
+	(*DeleteCursor)(nil),         // 52: sidelog.v1.DeleteCursor
+	(*Fence)(nil),                // 53: sidelog.v1.Fence
+	(*Seal)(nil),                 // 54: sidelog.v1.Seal
+	(*Retention)(nil),            // 55: sidelog.v1.Retention
+	(*GetGroupRequest)(nil),      // 56: sidelog.v1.GetGroupRequest
+	(*Cursor)(nil),               // 57: sidelog.v1.Cursor
+	(*GroupStatus)(nil),          // 58: sidelog.v1.GroupStatus
+	nil,                          // 59: sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	(*Error)(nil),                // 60: sidelog.v1.Error
+	(*Snapshot)(nil),             // 61: sidelog.v1.Snapshot
 }
 var file_api_log_proto_depIdxs = []int32{
 	3,  // 0: sidelog.v1.AppendOptions.producer:type_name -> sidelog.v1.Producer
@@ -5056,7 +5193,7 @@ var file_api_log_proto_depIdxs = []int32{
 	6,  // 2: sidelog.v1.AppendOptions.stream:type_name -> sidelog.v1.StreamPosition
 	2,  // 3: sidelog.v1.AppendRequest.records:type_name -> sidelog.v1.NewRecord
 	4,  // 4: sidelog.v1.AppendRequest.options:type_name -> sidelog.v1.AppendOptions
-	58, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
+	60, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
 	8,  // 6: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
 	9,  // 7: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
 	13, // 8: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
@@ -5073,7 +5210,7 @@ var file_api_log_proto_depIdxs = []int32{
 	5,  // 19: sidelog.v1.ImportRecord.file:type_name -> sidelog.v1.ImportFile
 	5,  // 20: sidelog.v1.ImportQuery.file:type_name -> sidelog.v1.ImportFile
 	26, // 21: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
-	56, // 22: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
+	58, // 22: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
 	23, // 23: sidelog.v1.CheckImportResponse.candidates:type_name -> sidelog.v1.ImportRecord
 	22, // 24: sidelog.v1.CheckImportResponse.remaining_lookups:type_name -> sidelog.v1.ImportLookup
 	1,  // 25: sidelog.v1.ImportCheck.state:type_name -> sidelog.v1.ImportCheck.State
@@ -5083,33 +5220,33 @@ var file_api_log_proto_depIdxs = []int32{
 	7,  // 29: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
 	7,  // 30: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
 	33, // 31: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
-	56, // 32: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
+	58, // 32: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
 	32, // 33: sidelog.v1.ListKeysResponse.kept_logs:type_name -> sidelog.v1.KeptLog
 	31, // 34: sidelog.v1.ListKeysResponse.leader_history:type_name -> sidelog.v1.LeaderHistory
-	53, // 35: sidelog.v1.ListKeysResponse.suspended_retention:type_name -> sidelog.v1.Retention
-	57, // 36: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	55, // 35: sidelog.v1.ListKeysResponse.suspended_retention:type_name -> sidelog.v1.Retention
+	59, // 36: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
 	0,  // 37: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
 	34, // 38: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
 	0,  // 39: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
 	0,  // 40: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
 	34, // 41: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
 	35, // 42: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
-	43, // 43: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
+	45, // 43: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
 	36, // 44: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
-	58, // 45: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
-	48, // 46: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
-	49, // 47: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
-	50, // 48: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
-	51, // 49: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
-	52, // 50: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
-	53, // 51: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
-	47, // 52: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
-	45, // 53: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
+	60, // 45: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
+	50, // 46: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
+	51, // 47: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
+	52, // 48: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
+	53, // 49: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
+	54, // 50: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
+	55, // 51: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
+	49, // 52: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
+	47, // 53: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
 	0,  // 54: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
-	55, // 55: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
-	59, // 56: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
-	53, // 57: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
-	46, // 58: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
+	57, // 55: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
+	61, // 56: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
+	55, // 57: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
+	48, // 58: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
 	8,  // 59: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
 	10, // 60: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
 	12, // 61: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
@@ -5120,24 +5257,26 @@ var file_api_log_proto_depIdxs = []int32{
 	35, // 66: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
 	37, // 67: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
 	39, // 68: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
-	41, // 69: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
-	44, // 70: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
-	54, // 71: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
-	9,  // 72: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
-	11, // 73: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
-	16, // 74: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
-	20, // 75: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
-	25, // 76: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
-	28, // 77: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
-	30, // 78: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
-	36, // 79: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
-	38, // 80: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
-	40, // 81: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
-	42, // 82: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
-	56, // 83: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
-	56, // 84: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
-	72, // [72:85] is the sub-list for method output_type
-	59, // [59:72] is the sub-list for method input_type
+	41, // 69: sidelog.v1.Log.LinkRecord:input_type -> sidelog.v1.LinkRecordRequest
+	43, // 70: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
+	46, // 71: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
+	56, // 72: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
+	9,  // 73: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
+	11, // 74: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
+	16, // 75: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
+	20, // 76: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
+	25, // 77: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
+	28, // 78: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
+	30, // 79: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
+	36, // 80: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
+	38, // 81: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
+	40, // 82: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
+	42, // 83: sidelog.v1.Log.LinkRecord:output_type -> sidelog.v1.LinkRecordResponse
+	44, // 84: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
+	58, // 85: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
+	58, // 86: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
+	73, // [73:87] is the sub-list for method output_type
+	59, // [59:73] is the sub-list for method input_type
 	59, // [59:59] is the sub-list for extension type_name
 	59, // [59:59] is the sub-list for extension extendee
 	0,  // [0:59] is the sub-list for field type_name
@@ -5167,7 +5306,7 @@ func file_api_log_proto_init() {
 	file_api_log_proto_msgTypes[24].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[28].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[32].OneofWrappers = []any{}
-	file_api_log_proto_msgTypes[42].OneofWrappers = []any{
+	file_api_log_proto_msgTypes[44].OneofWrappers = []any{
 		(*CommandRequest_Truncate)(nil),
 		(*CommandRequest_SetCursor)(nil),
 		(*CommandRequest_DeleteCursor)(nil),
@@ -5177,14 +5316,14 @@ func file_api_log_proto_init() {
 		(*CommandRequest_Skip)(nil),
 		(*CommandRequest_Restore)(nil),
 	}
-	file_api_log_proto_msgTypes[54].OneofWrappers = []any{}
+	file_api_log_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_log_proto_rawDesc), len(file_api_log_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

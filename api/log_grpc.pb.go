@@ -29,6 +29,7 @@ const (
 	Log_Read_FullMethodName         = "/sidelog.v1.Log/Read"
 	Log_FindOffset_FullMethodName   = "/sidelog.v1.Log/FindOffset"
 	Log_ReadRecord_FullMethodName   = "/sidelog.v1.Log/ReadRecord"
+	Log_LinkRecord_FullMethodName   = "/sidelog.v1.Log/LinkRecord"
 	Log_Subscribe_FullMethodName    = "/sidelog.v1.Log/Subscribe"
 	Log_Execute_FullMethodName      = "/sidelog.v1.Log/Execute"
 	Log_GetGroup_FullMethodName     = "/sidelog.v1.Log/GetGroup"
@@ -65,6 +66,8 @@ type LogClient interface {
 	FindOffset(ctx context.Context, in *FindOffsetRequest, opts ...grpc.CallOption) (*FindOffsetResponse, error)
 	// ReadRecord streams the bytes of one record, inline or sideloaded.
 	ReadRecord(ctx context.Context, in *ReadRecordRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadRecordResponse], error)
+	// LinkRecord makes the addressed node hard-link its side file of a record below its --export-dir, durably. It is never forwarded.
+	LinkRecord(ctx context.Context, in *LinkRecordRequest, opts ...grpc.CallOption) (*LinkRecordResponse, error)
 	// Subscribe follows any number of groups on one stream.
 	Subscribe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SubscribeRequest, SubscribeResponse], error)
 	// Execute commits a command: truncate, cursor, fence, seal or retention.
@@ -195,6 +198,16 @@ func (c *logClient) ReadRecord(ctx context.Context, in *ReadRecordRequest, opts 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Log_ReadRecordClient = grpc.ServerStreamingClient[ReadRecordResponse]
 
+func (c *logClient) LinkRecord(ctx context.Context, in *LinkRecordRequest, opts ...grpc.CallOption) (*LinkRecordResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LinkRecordResponse)
+	err := c.cc.Invoke(ctx, Log_LinkRecord_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *logClient) Subscribe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SubscribeRequest, SubscribeResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Log_ServiceDesc.Streams[3], Log_Subscribe_FullMethodName, cOpts...)
@@ -259,6 +272,8 @@ type LogServer interface {
 	FindOffset(context.Context, *FindOffsetRequest) (*FindOffsetResponse, error)
 	// ReadRecord streams the bytes of one record, inline or sideloaded.
 	ReadRecord(*ReadRecordRequest, grpc.ServerStreamingServer[ReadRecordResponse]) error
+	// LinkRecord makes the addressed node hard-link its side file of a record below its --export-dir, durably. It is never forwarded.
+	LinkRecord(context.Context, *LinkRecordRequest) (*LinkRecordResponse, error)
 	// Subscribe follows any number of groups on one stream.
 	Subscribe(grpc.BidiStreamingServer[SubscribeRequest, SubscribeResponse]) error
 	// Execute commits a command: truncate, cursor, fence, seal or retention.
@@ -303,6 +318,9 @@ func (UnimplementedLogServer) FindOffset(context.Context, *FindOffsetRequest) (*
 }
 func (UnimplementedLogServer) ReadRecord(*ReadRecordRequest, grpc.ServerStreamingServer[ReadRecordResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadRecord not implemented")
+}
+func (UnimplementedLogServer) LinkRecord(context.Context, *LinkRecordRequest) (*LinkRecordResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LinkRecord not implemented")
 }
 func (UnimplementedLogServer) Subscribe(grpc.BidiStreamingServer[SubscribeRequest, SubscribeResponse]) error {
 	return status.Error(codes.Unimplemented, "method Subscribe not implemented")
@@ -485,6 +503,24 @@ func _Log_ReadRecord_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Log_ReadRecordServer = grpc.ServerStreamingServer[ReadRecordResponse]
 
+func _Log_LinkRecord_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LinkRecordRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LogServer).LinkRecord(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Log_LinkRecord_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LogServer).LinkRecord(ctx, req.(*LinkRecordRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Log_Subscribe_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(LogServer).Subscribe(&grpc.GenericServerStream[SubscribeRequest, SubscribeResponse]{ServerStream: stream})
 }
@@ -562,6 +598,10 @@ var Log_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindOffset",
 			Handler:    _Log_FindOffset_Handler,
+		},
+		{
+			MethodName: "LinkRecord",
+			Handler:    _Log_LinkRecord_Handler,
 		},
 		{
 			MethodName: "Execute",

@@ -34,6 +34,8 @@ const DefaultMaxBufferedBytes = 64 << 20
 type Config struct {
 	// Addresses lists one or more nodes as HOST:PORT. The client discovers the others.
 	Addresses []string
+	// LocalAddress, if set, is the HOST:PORT of the node on this machine, which Group.LinkRecord asks for links.
+	LocalAddress string
 	// ClusterID, if nonzero, is the only cluster that the client talks to; see
 	// api.ParseClusterID. Otherwise it is the one that Addresses name at first contact.
 	ClusterID uint64
@@ -89,6 +91,9 @@ func New(config Config) (*Client, error) {
 		if err := validateAddress(address); err != nil {
 			return nil, err
 		}
+	}
+	if err := validateAddress(config.LocalAddress); err != nil && config.LocalAddress != "" {
+		return nil, err
 	}
 	if config.MaxBufferedBytes < 0 {
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "Config.MaxBufferedBytes is negative: %d", config.MaxBufferedBytes)

@@ -18,10 +18,10 @@ import (
 type readFlags struct {
 	fromOffset, maxCount uint64
 	// fromTime is nil without --from-time.
-	fromTime            *time.Time
-	follow, raw, noData bool
-	outputDirectory     string
-	options             client.ReadOptions
+	fromTime                  *time.Time
+	follow, raw, noData, link bool
+	outputDirectory           string
+	options                   client.ReadOptions
 }
 
 func newReadCommand(options *globalOptions) *cobra.Command {
@@ -35,6 +35,9 @@ func newReadCommand(options *globalOptions) *cobra.Command {
 		RunE: func(command *cobra.Command, args []string) error {
 			if flags.raw && (options.json || flags.noData || flags.outputDirectory != "") || flags.noData && flags.outputDirectory != "" {
 				return errors.New("--raw, --no-data and --output-dir exclude each other, and --raw excludes --json")
+			}
+			if flags.link && flags.outputDirectory == "" {
+				return errors.New("--link needs --output-dir")
 			}
 			if !command.Flags().Changed("count") {
 				flags.maxCount = math.MaxUint64
@@ -55,6 +58,7 @@ func newReadCommand(options *globalOptions) *cobra.Command {
 	addConsistencyFlag(command.Flags(), &flags.options.Follower)
 	addOffsetFlag(command.Flags(), &flags.options.MinOffset, "min-offset", "make a follower read wait until the replica's next offset reaches this")
 	command.Flags().StringVar(&flags.outputDirectory, "output-dir", "", "write each record to a file in this `directory`")
+	command.Flags().BoolVar(&flags.link, "link", false, "have the first node of --addr hard-link side files into --output-dir, below its --export-dir; other records are copied, and no file is replaced")
 	command.Flags().BoolVar(&flags.raw, "raw", false, "print the bytes exactly, with no line feed between records")
 	command.Flags().BoolVar(&flags.noData, "no-data", false, "print only each record's offset, size, digest and metadata")
 	return command

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/milvale/sidelog/api"
@@ -30,16 +31,18 @@ var unsafeFileNamePattern = regexp.MustCompile(`[^A-Za-z0-9._-]+`)
 
 // recordOutput is the JSON form of a record, without its data.
 type recordOutput struct {
-	Offset               uint64  `json:"offset"`
-	SizeBytes            uint64  `json:"size_bytes"`
-	Digest               string  `json:"digest"`
-	Metadata             string  `json:"metadata"`
-	Sideloaded           bool    `json:"sideloaded"`
-	BatchEnd             bool    `json:"batch_end"`
-	TimeUnixMs           int64   `json:"time_unix_ms"`
-	SnapshotCoversBefore *uint64 `json:"snapshot_covers_before,omitempty"`
-	JobID                string  `json:"job_id,omitempty"`
-	Path                 string  `json:"path,omitempty"`
+	Offset               uint64            `json:"offset"`
+	SizeBytes            uint64            `json:"size_bytes"`
+	Digest               string            `json:"digest"`
+	Metadata             string            `json:"metadata"`
+	Sideloaded           bool              `json:"sideloaded"`
+	BatchEnd             bool              `json:"batch_end"`
+	TimeUnixMs           int64             `json:"time_unix_ms"`
+	SnapshotCoversBefore *uint64           `json:"snapshot_covers_before,omitempty"`
+	JobID                string            `json:"job_id,omitempty"`
+	Path                 string            `json:"path,omitempty"`
+	Method               client.LinkMethod `json:"method,omitempty"`
+	CopyReason           string            `json:"copy_reason,omitempty"`
 }
 
 func newRecordOutput(record *api.Record) recordOutput {
@@ -133,17 +136,17 @@ func (p *recordPrinter) printJSONWithData(ctx context.Context, record *api.Recor
 // saveFiles saves several records at a time, and lists the files in offset order.
 func (p *recordPrinter) saveFiles(ctx context.Context, records []*api.Record) error {
 	for chunk := range slices.Chunk(records, maxFilesInFlight) {
-		errs := make([]error, len(chunk))
+		links, errs := make([]client.LinkResult, len(chunk)), make([]error, len(chunk))
 		var saves sync.WaitGroup
 		for i, record := range chunk {
-			saves.Go(func() { errs[i] = p.saveFile(ctx, record) })
+			saves.Go(func() { links[i], errs[i] = p.saveFile(ctx, record) })
 		}
 		saves.Wait()
 		for i, record := range chunk {
 			if errs[i] != nil {
 				return errs[i]
 			}
-			if err := p.printSavedFile(record); err != nil {
+			if err := p.printSavedFile(record, links[i]); err != nil {
 				return err
 			}
 		}
@@ -158,7 +161,11 @@ func (p *recordPrinter) getOutputPath(record *api.Record) string {
 	return filepath.Join(p.flags.outputDirectory, buildRecordFileName(record))
 }
 
-func (p *recordPrinter) saveFile(ctx context.Context, record *api.Record) error {
+func (p *recordPrinter) saveFile(ctx context.Context, record *api.Record) (client.LinkResult, error) {
+	if p.flags.link {
+		defer p.watchdog.reportProgress()
+		return p.group.LinkRecord(ctx, record, p.getOutputPath(record))
+	}
 	resume := func() {}
 	err := localfile.WriteAtomically(p.getOutputPath(record), func(output io.Writer) error {
 		err := p.group.WriteData(ctx, record, watchedWriter{output, p.watchdog})
@@ -166,16 +173,17 @@ func (p *recordPrinter) saveFile(ctx context.Context, record *api.Record) error 
 		return err
 	})
 	resume()
-	return err
+	return client.LinkResult{}, err
 }
 
-func (p *recordPrinter) printSavedFile(record *api.Record) error {
+func (p *recordPrinter) printSavedFile(record *api.Record, link client.LinkResult) error {
 	result := newRecordOutput(record)
-	result.Path = p.getOutputPath(record)
+	result.Path, result.Method, result.CopyReason = p.getOutputPath(record), link.Method, link.CopyReason
 	if p.json {
 		return printJSON(p.output, result)
 	}
-	_, err := fmt.Fprintf(p.output, "%d\t%s\n", result.Offset, escapeText(result.Path))
+	line := fmt.Sprintf("%d\t%s\t%s\t%s", result.Offset, escapeText(result.Path), link.Method, escapeText(link.CopyReason))
+	_, err := fmt.Fprintln(p.output, strings.TrimRight(line, "\t"))
 	return err
 }
 

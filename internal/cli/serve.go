@@ -42,6 +42,7 @@ func newServeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.Directory, "dir", "", "data `directory` (required)")
 	flags.StringVar(&config.StampDirectory, "stamp-dir", "", "`directory` on another disk, which is never restored with the data, for one empty file that shows after a reboot that the data was not rolled back; each commit syncs it")
+	flags.StringVar(&config.ExportDirectory, "export-dir", "", "`directory` on the volume of --dir, below which programs on this machine can have side files linked")
 	flags.BoolVar(&config.TrustsDisk, "trust-disk", false, "vote after a reboot without waiting for the other voters; only for a disk that is never restored from an image or snapshot, which could then lose acknowledged records")
 	flags.StringVar(&config.Listen, "listen", defaultAddress, "`HOST:PORT` for clients and peers")
 	flags.StringVar(&config.Advertise, "advertise", "", "`HOST:PORT` by which others reach this node (default: --listen)")

@@ -5,6 +5,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 type reporterKey struct{}
@@ -19,6 +21,17 @@ func Report(ctx context.Context) {
 	if report, ok := ctx.Value(reporterKey{}).(func()); ok {
 		report()
 	}
+}
+
+// Sustain reports progress until stop is called, during a step that waits for the local disk or has its own timeout.
+func Sustain(ctx context.Context) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for wakeup.Sleep(ctx, 100*time.Millisecond) {
+			Report(ctx)
+		}
+	}()
+	return stop
 }
 
 // clockOrigin is the zero of Activity.lastTime.

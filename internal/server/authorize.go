@@ -25,6 +25,7 @@ var rules = map[string]rule{
 	api.Log_ListKeys_FullMethodName:     requireOnGroup(security.RoleRead),
 	api.Log_Read_FullMethodName:         requireOnGroup(security.RoleRead),
 	api.Log_FindOffset_FullMethodName:   requireOnGroup(security.RoleRead),
+	api.Log_LinkRecord_FullMethodName:   requireOnGroup(security.RoleRead),
 	api.Log_GetGroup_FullMethodName:     requireOnGroup(security.RoleRead),
 	api.Log_Execute_FullMethodName:      authorizeCommand,
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -59,8 +60,8 @@ func createCertificates(t *testing.T) security.IssueOptions {
 func TestSecuredCluster(t *testing.T) {
 	t.Parallel()
 	certificates := createCertificates(t)
-	directory := certificates.OutputDirectory
-	c := startCluster(t, Config{CertDirectory: directory})
+	directory, exportDirectory := certificates.OutputDirectory, t.TempDir()
+	c := startCluster(t, Config{CertDirectory: directory, ExportDirectory: exportDirectory})
 	writer, reader := newTLSCaller(t, directory, "writer"), newTLSCaller(t, directory, "reader")
 	anonymous, plaintext := testCaller{t: t, tls: &tls.Config{RootCAs: c.tls.RootCAs}}, testCaller{t: t}
 	leader, follower := c.createGroup(c.addresses[0], "team.a")
@@ -122,6 +123,15 @@ func TestSecuredCluster(t *testing.T) {
 		s.receiveUntil(func() bool { return len(s.lastEvents) == 2 })
 		require.Equal(t, api.Code_CODE_PERMISSION_DENIED, s.lastEvents["other"].Error.GetCode())
 		require.Equal(t, api.Code_CODE_GROUP_NOT_FOUND, s.lastEvents["team.a"].Error.GetCode())
+	})
+
+	t.Run("a link needs the role read", func(t *testing.T) {
+		log := api.NewLogClient(reader.dial(otherLeader))
+		_, err := log.LinkRecord(t.Context(), &api.LinkRecordRequest{Group: "other"})
+		requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
+		request := &api.LinkRecordRequest{Group: "team.a", GroupId: otherID, Path: filepath.Join(exportDirectory, "a"), Marker: api.LinkMarkerPrefix + "x"}
+		_, err = log.LinkRecord(t.Context(), request)
+		requireCode(t, api.Code_CODE_GROUP_NOT_FOUND, err)
 	})
 
 	t.Run("a foreign group_id is refused before any wait for min_offset", func(t *testing.T) {

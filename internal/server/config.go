@@ -35,6 +35,8 @@ type Config struct {
 	// StampDirectory and TrustsDisk are optional; see node.Config.
 	StampDirectory string
 	TrustsDisk     bool
+	// ExportDirectory, if set, is the directory below which LinkRecord creates links.
+	ExportDirectory string
 	// MaxDiskBytes caps the data directory. 0 means the file system's capacity.
 	MaxDiskBytes   int64
 	MaxRecordBytes int64

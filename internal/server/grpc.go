@@ -79,7 +79,7 @@ func (s *server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	if err == nil {
 		ctx = s.auditStart(ctx, info.FullMethod, request)
 	}
-	if call := getGRPCCall(ctx); err == nil && call.router != nil {
+	if call := getGRPCCall(ctx); err == nil && call.router != nil && info.FullMethod != api.Log_LinkRecord_FullMethodName {
 		response, err = call.routeUnary(request.(groupRequest), handler)
 	} else if err == nil {
 		response, err = handler(ctx, request)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 
@@ -76,7 +77,10 @@ func (s *server) openInstance() (*instance, error) {
 		server: s, node: opened, placement: service,
 		grpcListener: newConnListener(), health: health.NewServer(), stopping: make(chan struct{}),
 	}
-	i.log = &logService{node: opened, address: config.Advertise, limits: s.limits, metrics: s.metrics, stopping: i.stopping}
+	i.log = &logService{
+		node: opened, address: config.Advertise, limits: s.limits, metrics: s.metrics, stopping: i.stopping,
+		exportDirectory: config.ExportDirectory, linkSlots: semaphore.NewWeighted(maxLinkCount),
+	}
 	i.router = newRouter(i)
 	i.grpcServer = s.newGRPCServer(i.health)
 	i.grpcServer.router = i.router

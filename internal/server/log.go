@@ -34,6 +34,9 @@ type logService struct {
 	limits   *limits
 	metrics  *metrics
 	stopping <-chan struct{}
+
+	exportDirectory string
+	linkSlots       *semaphore.Weighted
 }
 
 func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (_ *api.AppendResponse, err error) {

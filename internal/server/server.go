@@ -79,6 +79,9 @@ func Run(ctx context.Context, config Config) error {
 	if err := config.validate(); err != nil {
 		return err
 	}
+	if err := config.createExportDirectory(); err != nil {
+		return err
+	}
 	// Binding comes first, so that a port in use leaves no data directory behind.
 	listener, err := config.bindListener()
 	if err != nil {

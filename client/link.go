@@ -1,0 +1,153 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/localpath"
+	"github.com/milvale/sidelog/internal/progress"
+)
+
+// linkTimeout bounds the wait for a local replica that lags, after which the record is copied.
+const linkTimeout = 5 * time.Second
+
+// LinkMethod says how LinkRecord provided its file.
+type LinkMethod string
+
+// The values of LinkMethod.
+const (
+	// MethodLinked is a read-only hard link to the local replica's side file.
+	MethodLinked LinkMethod = "linked"
+	// MethodCopied is a verified copy.
+	MethodCopied LinkMethod = "copied"
+	// MethodExisting means that the path already held the record's bytes, which were verified.
+	MethodExisting LinkMethod = "existing"
+)
+
+// LinkResult is the result of LinkRecord.
+type LinkResult struct {
+	Method LinkMethod
+	// CopyReason says why the record was not linked, if Method is MethodCopied.
+	CopyReason string
+}
+
+// LinkRecord durably creates path with the bytes of a record that Read, Tail or a Subscription returned. The node at
+// Config.LocalAddress links its side file there if it can; otherwise the record is copied. The directory of path must exist.
+// LinkRecord replaces no file: it fails with CODE_CONFLICT if path has other contents. Never write to a linked file.
+func (g *Group) LinkRecord(ctx context.Context, record *api.Record, path string) (LinkResult, error) {
+	result, err := g.createRecordFile(ctx, record, path)
+	defer progress.Sustain(ctx)()
+	if errors.Is(err, fs.ErrExist) {
+		result, err = LinkResult{Method: MethodExisting}, g.checkExistingFile(record, path)
+	}
+	if err == nil && result.Method != MethodLinked {
+		err = syncPath(filepath.Dir(localpath.Clean(path)))
+	}
+	if _, isAPIError := errors.AsType[*api.Error](err); err != nil && !isAPIError {
+		err = newLocalError(api.Code_CODE_INVALID_ARGUMENT, err, "save record %d of group %q", record.Offset, g.name)
+	}
+	if err != nil {
+		return LinkResult{}, err
+	}
+	return result, nil
+}
+
+// createRecordFile returns fs.ErrExist if path exists.
+func (g *Group) createRecordFile(ctx context.Context, record *api.Record, path string) (LinkResult, error) {
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return LinkResult{}, cmp.Or(err, fs.ErrExist)
+	}
+	directory, name := filepath.Split(path)
+	directory, err := localpath.ResolveDirectory(directory)
+	if err != nil {
+		return LinkResult{}, err
+	}
+	// The marker also receives the copy.
+	marker, err := os.OpenFile(filepath.Join(directory, api.LinkMarkerPrefix+rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return LinkResult{}, err
+	}
+	defer func() { _, _ = marker.Close(), os.Remove(marker.Name()) }() // A copy has been synced.
+	copyReason := g.requestLink(ctx, record, filepath.Join(directory, name), filepath.Base(marker.Name()))
+	if copyReason == "" {
+		return LinkResult{Method: MethodLinked}, nil
+	}
+	if err = g.WriteData(ctx, record, marker); err == nil {
+		defer progress.Sustain(ctx)()
+		err = marker.Sync()
+	}
+	if err == nil {
+		err = os.Link(marker.Name(), path) // A rename would replace a file.
+	}
+	return LinkResult{Method: MethodCopied, CopyReason: copyReason}, err
+}
+
+// requestLink makes one attempt, and returns an empty copyReason if the local node has created path.
+func (g *Group) requestLink(ctx context.Context, record *api.Record, path, marker string) (copyReason string) {
+	if !record.Sideloaded {
+		return "the record is inline"
+	}
+	if g.client.config.LocalAddress == "" {
+		return "Config.LocalAddress is empty"
+	}
+	local, timeout := g.client.getNode(g.client.config.LocalAddress), linkTimeout
+	if !local.checkUsable() {
+		return newNoAnswerError(local).Message
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	defer progress.Sustain(ctx)()
+	request := &api.LinkRecordRequest{Group: g.name, GroupId: g.id, Offset: record.Offset, Digest: record.Digest, Path: path, Marker: marker}
+	if err := runAttempt(ctx, g.newReplicaRouter(false), local, func(ctx context.Context, target *node) error {
+		_, err := invoke(ctx, target, readConnection, api.NewLogClient, api.LogClient.LinkRecord, request)
+		return err
+	}); err != nil {
+		return api.AsError(err).Code.Label() + ": " + api.AsError(err).Message
+	}
+	return ""
+}
+
+// checkExistingFile also syncs the file, which an interrupted call may have left.
+func (g *Group) checkExistingFile(record *api.Record, path string) error {
+	conflict := api.Refusedf(api.Code_CODE_CONFLICT, "%s exists, and is not a regular file with the bytes of record %d of group %q", path, record.Offset, g.name)
+	if info, err := os.Lstat(path); err != nil {
+		return err
+	} else if !info.Mode().IsRegular() || uint64(info.Size()) != record.SizeBytes {
+		return conflict
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	hasher := xxh3.New128()
+	if _, err := io.Copy(hasher, file); err != nil {
+		return err
+	}
+	if !bytes.Equal(api.SumDigest(hasher), record.Digest) {
+		return conflict
+	}
+	return file.Sync()
+}
+
+func syncPath(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}

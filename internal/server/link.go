@@ -1,0 +1,109 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/localpath"
+	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/storage/sidestore"
+)
+
+// maxLinkCount bounds the descriptors and the blocked threads of LinkRecord calls.
+const maxLinkCount = 8
+
+// createExportDirectory also makes ExportDirectory absolute and resolves its symbolic links.
+func (c *Config) createExportDirectory() error {
+	if c.ExportDirectory == "" {
+		return nil
+	}
+	exportPath, exportErr := localpath.ResolveDirectory(c.ExportDirectory)
+	dataPath, dataErr := localpath.ResolveDirectory(c.Directory)
+	err := cmp.Or(exportErr, dataErr)
+	if err == nil && (containsPath(exportPath, dataPath) || containsPath(dataPath, exportPath)) {
+		err = fmt.Errorf("it overlaps --dir %s, expected a separate directory on the same volume", c.Directory)
+	}
+	if err == nil {
+		err = sidestore.CreateDirectory(vfs.Default, exportPath+"/.", 0o750) // The suffix fails for a regular file.
+	}
+	if err != nil {
+		return fmt.Errorf("invalid --export-dir %s: %w", c.ExportDirectory, err)
+	}
+	c.ExportDirectory = exportPath
+	return nil
+}
+
+func containsPath(directory, path string) bool {
+	relativePath, err := filepath.Rel(directory, path)
+	return err == nil && filepath.IsLocal(relativePath)
+}
+
+func (l *logService) LinkRecord(ctx context.Context, request *api.LinkRecordRequest) (*api.LinkRecordResponse, error) {
+	if l.exportDirectory == "" {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "node %s has no --export-dir", l.address)
+	}
+	directoryPath, name := filepath.Split(request.Path)
+	if len(request.Path) > unix.PathMax || !containsPath(l.exportDirectory, directoryPath) {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "path %.300q is not below the --export-dir of node %s", request.Path, l.address)
+	}
+	if !strings.HasPrefix(request.Marker, api.LinkMarkerPrefix) || strings.Contains(request.Marker, "/") {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "marker is %.100q, expected a file name that starts with %s", request.Marker, api.LinkMarkerPrefix)
+	}
+	var payload *sidestore.Payload
+	if err := getActiveCall(ctx).buildResponse(ctx, func(charge *memory.Charge) (err error) {
+		payload, err = l.node.PinSideFile(ctx, request, charge)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	defer payload.Unpin()
+	if err := l.linkSlots.Acquire(ctx, 1); err != nil {
+		return nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s is creating %d other links: %v", l.address, maxLinkCount, err)
+	}
+	defer l.linkSlots.Release(1)
+	directory, err := l.openLinkDirectory(directoryPath, request.Marker)
+	if err != nil {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "node %s finds no marker beside path %.300q below its --export-dir; is it on another machine?", l.address, request.Path)
+	}
+	defer directory.Close()
+	switch err := payload.Export(ctx, directory, name); {
+	case err == nil:
+		return &api.LinkRecordResponse{}, nil
+	case errors.Is(err, sidestore.ErrDamaged):
+		return nil, api.Refusedf(api.Code_CODE_DAMAGED, "the copy of offset %d on %s is damaged and awaits repair", request.Offset, l.address)
+	case errors.Is(err, fs.ErrExist):
+		return nil, api.Refusedf(api.Code_CODE_CONFLICT, "path %.300q exists", request.Path)
+	case errors.Is(err, unix.EXDEV):
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "path %.300q is on another volume than the side files of node %s", request.Path, l.address)
+	default:
+		return nil, api.Unknownf(api.Code_CODE_UNAVAILABLE, "link path %.300q on node %s: %v", request.Path, l.address, err)
+	}
+}
+
+// openLinkDirectory follows no symbolic link out of the export directory, and fails unless path contains marker.
+func (l *logService) openLinkDirectory(path, marker string) (*os.File, error) {
+	root, err := os.OpenRoot(l.exportDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	relativePath, _ := filepath.Rel(l.exportDirectory, path) // containsPath has accepted it.
+	directory, err := root.OpenFile(relativePath, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Fstatat(int(directory.Fd()), marker, &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return nil, errors.Join(err, directory.Close())
+	}
+	return directory, nil
+}

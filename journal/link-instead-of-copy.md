@@ -1,0 +1,45 @@
+# Link instead of copy
+
+## Problem
+
+A database whose replicas run on the log's machines downloaded each imported file and wrote it again, although the same bytes were
+already on its volume. Linking a file in `side/` by hand was unsupported: the name is not in the API, the file may be uncommitted,
+and a link that races with a truncation can get a file that is being shortened or recycled.
+
+## Design
+
+The client creates a marker `.partial-RANDOM` beside the target and makes one `LinkRecord` call to the local node. The node waits until its
+replica has applied the offset, pins the payload, opens the directory through `os.Root`, checks the marker, makes the file read-only, links
+it, and syncs the file and the directory. After any failure the client downloads into the marker and links that to the target.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who links | The node, under its pin | Returning the side file's path: the client needs access to `side/`, a lease on the pin, and write access to the file under `protected_hardlinks`. |
+| Is the node local | The marker | Comparing host names or boot IDs fails in containers. Without any check, a remote node with the same `--export-dir` would keep links that nobody removes, and a remote reader could plant files in a database's directory. |
+| Protection from recycling | The link count and the missing write permission | The link count alone: a consumer that opens its link and removes it leaves a count of 1, and the file is then shortened or filled with another group's payload under its descriptor. A flag in memory is lost at a restart, and a stored flag is a new format. |
+| Verification | None for a file's first link; a full read for later ones | Always reading costs 1 byte per imported byte, against a target of 0.1. Never reading passes one consumer's alteration to the next. |
+| A repeated call | The client hashes the existing file | Comparing inodes on the node does not cover a copy, a repaired file or a truncated record. |
+| Failures | One attempt of at most 5 s, then a copy with the reason | Retrying the link makes the consumer as unavailable as its local node. A list of codes that allow a copy adds nothing: the download repeats any error that concerns the record. |
+
+A consumer shares the inode, so it can also remove the read permission. That now counts as damage, and the repair replaces the file.
+
+## Measured
+
+`read --output-dir` of 32 files of 16 MiB from 3 local nodes, one run each on a busy machine, so only counts and CPU times are given:
+
+| | Read from the device | CPU of the nodes | CPU of the client |
+|---|---|---|---|
+| Download | 512 MiB | 880 ms | 1,102 ms |
+| First link | 0 | 60 ms | 71 ms |
+| Second link | 512 MiB | 270 ms | 77 ms |
+
+End-to-end goodput with a consumer on every node has not been measured.
+
+## What remains
+
+- A node that is paused between its last check of the context and `link(2)` can create the link after the client has given up, copied the
+  record and moved the copy away. The late file has the right bytes. A private directory as the marker would prevent this, but the
+  client would need a rename that does not replace, and the node write access to that directory.
+- A consumer that restores the write permission and removes its link has erased both signs of the export. The next link is then unverified,
+  and only a read or the scrub finds an alteration.
+- A copy is downloaded from the leader, even if the local replica has the record.
