@@ -24,7 +24,7 @@ Traces of each link's bounds and each connection's rate, every 100 ms, on emulat
 
 | Change | Own gain |
 |---|---|
-| Below half of a link's capacity, which is assumed to be at least 1 Gbit/s, only a delay that lasts 100 to 200 ms is a queue. The peak rate is kept for a minute instead of 5 s. | Not timed alone. In a model with 15 ms of host delay, a connection reaches its sender's 50 MB/s. |
+| Below half of a link's peak rate, only a delay that lasts 100 to 200 ms is a queue. The peak rate is kept for a minute instead of 5 s. | Not timed alone. In a model with 15 ms of host delay, a connection reaches its sender's 50 MB/s. |
 | A connection's rate does not fall while the kernel's receive-side round trip shows no queue. | 16 imports at 80 ms: 23, 67, 66 MiB/s without it, and 70, 92, 82 with it |
 | Until its first queue, a window leads TCP's slow start. | One import at 80 ms: 9, 9, 9 without it, and 13, 13, 13 with it |
 | gRPC's window grows with the round trip, to 6.5 MiB, and at once after a fast upload on the connection. A sole transfer takes the first connection. | Not timed alone |
@@ -79,6 +79,9 @@ The first cluster's binary still judged `link_out` by the lasting delay.
 
 - **Wider:** a connection may queue for a quarter of the raised latency target instead of 5 ms. It gained in most pairs, but not on emulated links, and it lengthens the queue on a client's link, which no ping crosses.
 - **The lasting delay for `link_out` too.** A rate above the capacity builds a queue without limit: in the test of a 40 MiB/s link, the p99 went from 13 to 50 ms.
+- **An assumed capacity of at least 1 Gbit/s,** so that a link which has never been fast escapes its low peak. All runs above had it. A full link of 100 Mbit/s then counted as lightly loaded,
+  and windows covered its queue like distance. Three binaries at once on a loaded machine, twice: a p99 of 56 and 43 ms before, 73 and 70 with the assumption, and 50 and 44 without it, at 9 to 10 MiB/s.
+  The last replica's lag there fell from 1,540 and 590 ms to 42 and 25. The traced nodes of the first cluster had peaks of 190 to 300 MB/s, at which the assumption has no effect.
 - **Serving a slow follower from the leader's file.** Not built. It would let the client run ahead of that follower, which is the lag to be removed.
 
 Wrong guess: that emulated links on a loaded machine would do for tuning. At a load average of 120, the relay that delays packets was the limit.

@@ -29,9 +29,7 @@ const (
 	rateDecay = 0.95
 	// peakDecay is the part of the peak rate that remains after a tick. It does not decay while the link is idle.
 	peakDecay = 0.9998
-	// minCapacityBytesPerSecond is a link's assumed capacity unless it has carried more. A slower link shows by its lasting delay.
-	minCapacityBytesPerSecond = 125e6
-	// lastingDelayWindow is half of the time for which the delay of a link below half of its capacity must last to count as a queue.
+	// lastingDelayWindow is half of the time for which the delay of a link below half of its peak rate must last to count as a queue.
 	lastingDelayWindow = 100 * time.Millisecond
 	// PacketBytes holds one packet of any MTU.
 	PacketBytes = 64 << 10
@@ -83,15 +81,10 @@ func NewLink(s *scheduler.Scheduler, requestPings func()) *Link {
 // NewClientLink returns a Link without pings, whose queue only maxDelay limits.
 func NewClientLink() *Link { return NewLink(scheduler.New(0), func() {}) }
 
-// isLoadedLocked reports whether the link carries half of its capacity in either direction.
-func (l *Link) isLoadedLocked() bool {
-	return 2*convertToRate(max(l.sentBytes, l.receivedBytes)) >= max(convertToRate(l.peakReceivedBytes), minCapacityBytesPerSecond)
-}
-
 // getStandingDelayLocked returns the delay of this host's own link, which all pings cross. It ignores jitter and a congested peer.
 // Busy hosts delay several pings in a row too, but unlike a full link they let some pass at once.
 func (l *Link) getStandingDelayLocked() time.Duration {
-	if l.isLoadedLocked() {
+	if 2*max(l.sentBytes, l.receivedBytes) >= l.peakReceivedBytes {
 		return slices.Min(l.delays[:])
 	}
 	return min(slices.Min(l.delays[:]), l.lastingDelay.get())

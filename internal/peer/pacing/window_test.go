@@ -41,6 +41,9 @@ func TestDelayOfBusyHostsDoesNotShrinkWindows(t *testing.T) {
 	const minRoundTrip, hostDelay, senderBytesPerSecond = 2 * time.Millisecond, 15 * time.Millisecond, 50e6
 	synctest.Test(t, func(t *testing.T) {
 		m, bytesPerSecond := startModelTransfer(minRoundTrip), 0.0
+		for range 100 {
+			m.runTick(minRoundTrip, 5*senderBytesPerSecond)
+		}
 		for tick := range 500 {
 			m.link.RecordDelay(time.Now(), hostDelay)
 			m.link.RecordDelay(time.Now(), hostDelay*time.Duration(min(tick%8, 1)))
@@ -85,5 +88,21 @@ func TestBytesBeforeATransferRaiseNoPeakRate(t *testing.T) {
 		time.Sleep(time.Second)
 		synctest.Wait()
 		require.Zero(t, link.peakReceivedBytes)
+	})
+}
+
+func TestThinLinkAtItsPeakRateCountsABriefDelayAsAQueue(t *testing.T) {
+	t.Parallel()
+	const minRoundTrip, queueDelay = time.Millisecond, 15 * time.Millisecond
+	synctest.Test(t, func(t *testing.T) {
+		m := startModelTransfer(minRoundTrip)
+		for tick := range 500 {
+			m.link.RecordDelay(time.Now(), queueDelay)
+			m.link.RecordDelay(time.Now(), queueDelay*time.Duration(min(tick%8, 1)))
+			m.runTick(minRoundTrip+queueDelay, 2e6)
+		}
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Less(t, m.link.jitter, queueDelay/3, "windows must not cover the queue like distance")
 	})
 }
