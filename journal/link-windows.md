@@ -82,6 +82,7 @@ The first cluster's binary still judged `link_out` by the lasting delay.
 - **An assumed capacity of at least 1 Gbit/s,** so that a link which has never been fast escapes its low peak. All runs above had it. A full link of 100 Mbit/s then counted as lightly loaded,
   and windows covered its queue like distance. Three binaries at once on a loaded machine, twice: a p99 of 56 and 43 ms before, 73 and 70 with the assumption, and 50 and 44 without it, at 9 to 10 MiB/s.
   The last replica's lag there fell from 1,540 and 590 ms to 42 and 25. The traced nodes of the first cluster had peaks of 190 to 300 MB/s, at which the assumption has no effect.
+  The price is paid on hosts that are always busy, where a link never learns its peak: one import at a load average of 150 had 12 MiB/s before, 32 with the assumption and 17 without, in one run.
 - **Serving a slow follower from the leader's file.** Not built. It would let the client run ahead of that follower, which is the lag to be removed.
 
 Wrong guess: that emulated links on a loaded machine would do for tuning. At a load average of 120, the relay that delays packets was the limit.
