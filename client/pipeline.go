@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"sync"
 	"time"
 
@@ -258,6 +259,10 @@ func (p *pipeline) collect(stream *appendStream, message *outgoingMessage) {
 	for p.canSend() && p.fitsStream() && !message.isFull() {
 		b := p.unsent
 		if b.sequence == 0 {
+			if !p.shedCalls(b, message) {
+				p.remove(b)
+				continue
+			}
 			p.lastSequence++
 			b.sequence, b.isOpen = p.lastSequence, false
 		}
@@ -275,8 +280,22 @@ func (p *pipeline) collect(stream *appendStream, message *outgoingMessage) {
 	p.schedule()
 }
 
-// handleResponse ends one attempt. It ignores an attempt that was abandoned.
-func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, due *completions) {
+// shedCalls refuses the calls of b, which was never sent, whose answer would be late. It reports whether any call remains.
+// A pipeline that stops at a failure sheds nothing, because all its later calls would fail too.
+func (p *pipeline) shedCalls(b *batch, message *outgoingMessage) (hasCalls bool) {
+	if message.limit.timePerRequest == 0 || p.stopsAtFailure {
+		return true
+	}
+	return b.expireCalls(func(ctx context.Context) error {
+		if message.limit.isTooLate(ctx, message.inFlightCount) {
+			return newShedError(p.target)
+		}
+		return nil
+	}, &message.refusals)
+}
+
+// handleResponse ends one attempt, and reports whether its oldest call had ended. It ignores an attempt that was abandoned.
+func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, due *completions) (isLate bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	b := p.head
@@ -284,9 +303,9 @@ func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, du
 		b = b.next
 	}
 	if b == p.unsent || source != p.target {
-		return
+		return true
 	}
-	b.requestID = 0
+	b.requestID, isLate = 0, b.calls[0].ctx.Err() != nil
 	p.inFlightCount--
 	p.hasProgress = true
 	if p.ordersDuplicates && response.Duplicate && !response.OwnAttempt && b.settings.key != "" && (b != p.head || b.isSkipped) {
@@ -304,6 +323,7 @@ func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, du
 		p.remove(b)
 	}
 	p.schedule()
+	return isLate
 }
 
 // recordFailure returns the error that ends b, or nil if b will be resent.

@@ -14,16 +14,18 @@ import (
 
 const (
 	shedInterval = 100 * time.Millisecond
-	// An interval in which more than maxLateFraction of the answers are late adds shedMarginStep to
-	// the margin, up to maxShedMargin. Otherwise the margin falls by shedMarginDecay per second.
+	// An interval in which more than maxLateFraction of the answers are late adds shedMarginGain times their
+	// fraction to the margin, up to maxShedMargin. Otherwise the margin falls by shedMarginDecay per second.
 	maxLateFraction = 0.05
-	shedMarginStep  = 1
-	maxShedMargin   = 3
+	shedMarginGain  = 2
+	maxShedMargin   = 2
 	shedMarginDecay = 0.1
 	// shedHistoryWeight is the weight of the earlier intervals in the answer rate.
 	shedHistoryWeight = 0.8
 	// maxShedAge is the time without an answer after which a shedder has no estimate.
 	maxShedAge = 5 * time.Second
+	// minShedCallCount is the number of pending appends up to which a client sheds none.
+	minShedCallCount = 256
 )
 
 // shedder estimates the time that one queue of a node takes. It refuses nothing until answers
@@ -53,8 +55,8 @@ func (s *shedder) recordAnswers(now time.Time, answerCount, lateCount int) {
 	default:
 		s.weightedSeconds = s.weightedSeconds*shedHistoryWeight + elapsed.Seconds()
 		s.weightedAnswerCount = s.weightedAnswerCount*shedHistoryWeight + float64(s.answerCount)
-		if float64(s.lateCount) > maxLateFraction*float64(s.answerCount) {
-			s.margin = min(s.margin+shedMarginStep, maxShedMargin)
+		if lateFraction := float64(s.lateCount) / float64(max(s.answerCount, s.lateCount, 1)); lateFraction > maxLateFraction {
+			s.margin = min(s.margin+shedMarginGain*lateFraction, maxShedMargin)
 		} else {
 			s.margin = max(s.margin-shedMarginDecay*elapsed.Seconds(), 0)
 		}

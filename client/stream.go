@@ -77,10 +77,12 @@ func (s *appendStream) runSender(wake <-chan struct{}) {
 			s.failReady(ready, api.AsError(withOutcome(err, false)))
 			continue
 		}
+		session.updateShedLimit(message)
 		for i, p := range ready {
 			p.collect(s, message)
 			if message.isFull() || i == len(ready)-1 {
 				session.send(message)
+				session.updateShedLimit(message)
 			}
 		}
 	}
@@ -105,6 +107,11 @@ type outgoingMessage struct {
 	callCount int
 	// header is reused for every request.
 	header *api.AppendRequest
+
+	// refusals holds the calls that limit excludes, behind the stream's inFlightCount requests, the message's included.
+	refusals      completions
+	limit         shedLimit
+	inFlightCount int
 }
 
 func newOutgoingMessage() *outgoingMessage {
@@ -124,6 +131,7 @@ func (m *outgoingMessage) add(p *pipeline, b *batch) uint64 {
 	producer.MinSequence, producer.PreviousSequence = p.head.sequence, b.previousSequence
 	m.encoded = b.appendRequest(m.encoded, m.header)
 	m.senders = append(m.senders, p)
+	m.inFlightCount++
 	return m.lastRequestID
 }
 
@@ -137,6 +145,8 @@ type appendSession struct {
 	node   *node
 	stream api.Log_AppendStreamClient
 	cancel context.CancelFunc
+
+	shedder shedder
 
 	mutex   sync.Mutex
 	pending map[uint64]*pipeline
@@ -166,8 +176,21 @@ func (s *appendSession) hasEnded() bool {
 	return s.failure != nil
 }
 
+// updateShedLimit prepares an empty message. A client with few pending calls causes no overload, and sheds none.
+func (s *appendSession) updateShedLimit(message *outgoingMessage) {
+	if message.limit = (shedLimit{}); s.node.client.budget.callCount.Load() > minShedCallCount {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		message.limit, message.inFlightCount = s.shedder.getLimit(time.Now()), len(s.pending)
+	}
+}
+
 // send transmits and resets message. It blocks while the node's flow control window is full.
 func (s *appendSession) send(message *outgoingMessage) {
+	if refusals := message.refusals; len(refusals) > 0 {
+		message.refusals = nil
+		go refusals.run(s.node.client.budget) // As in failReady.
+	}
 	if len(message.senders) == 0 {
 		return
 	}
@@ -208,11 +231,13 @@ func (s *appendSession) runReceiver() {
 			delete(s.pending, response.RequestId)
 		}
 		s.mutex.Unlock()
+		lateCount := 0
 		for i, p := range senders {
-			if p != nil {
-				p.handleResponse(s.node, message.Responses[i], &due)
+			if response := message.Responses[i]; p != nil && p.handleResponse(s.node, response, &due) && response.Error == nil {
+				lateCount++
 			}
 		}
+		s.shedder.recordAnswers(time.Now(), len(senders), lateCount)
 		senders = senders[:0]
 		due.dispatch(s.node.client.budget)
 	}
