@@ -13,6 +13,10 @@ const (
 	// maxPipelineDepth bounds the sequences in flight to one group. Appends that
 	// cannot share a batch use the whole api.MaxProducerWindow instead.
 	maxPipelineDepth = 32
+	// Appends that a retry finds by their keys may exceed that window, up to the bytes of a
+	// pipeline of plain batches. Each counts keyedOverheadBytes, which bounds them to 4,096.
+	maxPipelineBytes   = maxPipelineDepth * maxCoalescedBytes
+	keyedOverheadBytes = 1 << 10
 	// With more than backlogCallCount appends pending in the client, they wait in
 	// queues rather than for the disk, and fewer, larger requests finish sooner. A
 	// batch that can still grow is then held back until its group has nothing in flight.
@@ -47,6 +51,10 @@ type pipeline struct {
 	inFlightCount int
 	// abandonedSequence is the highest sequence that left the queue with an unknown outcome.
 	abandonedSequence uint64
+	// unkeyedSequence is the highest sequence whose result only the group's producer table holds.
+	unkeyedSequence uint64
+	// successCount counts the batches that have succeeded since the last rewind.
+	successCount uint64
 	isStopped         bool
 
 	lastPosition uint64
@@ -195,12 +203,29 @@ func (p *pipeline) isUnsentDue() bool {
 		sequence = p.lastSequence + 1
 	}
 	maxDepth := uint64(maxPipelineDepth)
-	if !b.settings.isPlain() {
+	if p.isFoundByKey(b) && p.head.sequence > p.unkeyedSequence {
+		// A rewind resends everything in flight, so the depth grows only with successes.
+		maxDepth = max(api.MaxProducerWindow, min(api.MaxProducerWindow+p.successCount, uint64(maxPipelineBytes/(len(*b.records)+keyedOverheadBytes))))
+	} else if !b.settings.isPlain() {
 		maxDepth = api.MaxProducerWindow
 	}
 	// Until min_sequence passes an abandoned sequence, a delayed attempt of it
 	// could still enter the log behind b.
 	return !p.isRecovering && p.head.sequence > p.abandonedSequence && sequence-p.head.sequence < maxDepth
+}
+
+// isFoundByKey reports whether a retry of b finds its earlier attempt without the producer table.
+func (p *pipeline) isFoundByKey(b *batch) bool {
+	return b.settings.key != "" && b.settings.stream == nil && b.settings.importFile == nil && !p.stopsAtFailure
+}
+
+// getMinSequence returns the min_sequence of an attempt of b. Beyond api.MaxProducerWindow it passes pending batches,
+// all of which have keys. That takes effect only if b enters the log, and so after they have: their retries find their keys.
+func (p *pipeline) getMinSequence(b *batch) uint64 {
+	if b.sequence-p.head.sequence >= api.MaxProducerWindow {
+		return b.previousSequence
+	}
+	return p.head.sequence
 }
 
 // schedule starts whatever can start. Every change of state ends with it.
@@ -209,7 +234,7 @@ func (p *pipeline) schedule() {
 		if b := p.head; b != nil && p.splitSequence != 0 && b.sequence == p.splitSequence && len(b.calls) > 1 {
 			p.splitHead()
 		}
-		p.needsRewind, p.splitSequence, p.unsent = false, 0, p.head
+		p.needsRewind, p.splitSequence, p.unsent, p.successCount = false, 0, p.head, 0
 	}
 	switch {
 	case p.head != nil && p.head.uploadData != nil && !p.isUploading:
@@ -265,6 +290,9 @@ func (p *pipeline) collect(stream *appendStream, message *outgoingMessage) {
 			}
 			p.lastSequence++
 			b.sequence, b.isOpen = p.lastSequence, false
+			if !p.isFoundByKey(b) {
+				p.unkeyedSequence = b.sequence
+			}
 		}
 		if !b.isUnknown {
 			b.bound = newAttemptBound(p.group.nextOffset.Load())
@@ -312,6 +340,7 @@ func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, du
 		p.isRecovering, p.needsRewind = true, true // b is resent or skipped, as after CODE_OUT_OF_ORDER.
 	} else if response.Error == nil {
 		b.isUnknown = false
+		p.successCount++
 		b.complete(p.group.newAppendResult(response, b.settings.isKeyed()), nil, due)
 		if p.isRecovering && !p.needsRewind {
 			// After a split the next batch is probably too large as well, and whatever follows it would be sent in vain.

@@ -128,7 +128,7 @@ func (m *outgoingMessage) add(p *pipeline, b *batch) uint64 {
 	b.settings.fillOptions(m.header.Options)
 	producer := m.header.Options.Producer
 	producer.Id, producer.Sequence, producer.MinOffset = p.producerID, b.sequence, b.bound.minOffset
-	producer.MinSequence, producer.PreviousSequence = p.head.sequence, b.previousSequence
+	producer.MinSequence, producer.PreviousSequence = p.getMinSequence(b), b.previousSequence
 	m.encoded = b.appendRequest(m.encoded, m.header)
 	m.senders = append(m.senders, p)
 	m.inFlightCount++
