@@ -197,7 +197,8 @@ type Producer struct {
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Nonzero, increasing within the group, and the same on every retry.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	// The producer will not send a sequence below this one to the group again.
+	// Once this append is in the log, a sequence below this one is never appended.
+	// A retry of such a sequence gets its result only by its idempotency key.
 	MinSequence uint64 `protobuf:"varint,3,opt,name=min_sequence,json=minSequence,proto3" json:"min_sequence,omitempty"`
 	// If nonzero and at least min_sequence, the append is refused unless that
 	// sequence is in the log. This keeps pipelined appends in order.

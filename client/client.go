@@ -4,7 +4,8 @@
 // from one log. Both are safe for concurrent use.
 //
 // Every call finds the right node and retries, without duplicating a write,
-// until it succeeds, is refused for a definite reason, or its context ends.
+// until it succeeds, is refused for a definite reason, or its context ends. Under
+// overload, a call that cannot meet its deadline is refused with CODE_OVERLOADED.
 // Every error wraps an [api.Error]: use [api.GetCode] and [api.AsError]. A
 // failed write whose outcome is refused is not in the log and never will be;
 // one whose outcome is unknown may be.

@@ -108,7 +108,8 @@ func TestVisitHashesFindsWhatGetKeyFinds(t *testing.T) {
 	n := startTestNode(t)
 	n.runScript("create g2\ncreate g3\nkey g2 id=1 offset=1\nkey g2 id=3 offset=2\nkey g2 id=5 offset=3\nkey g3 id=4 offset=1\ncommit")
 	require.NoError(t, n.store.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	require.NoError(t, n.store.DeleteKeys(2, func(record *pb.KeyRecord) bool { return record.KeyHash[0] == 3 }, n.store.Commit))
+	require.NoError(t, n.store.DeleteKeys(2, func(record *pb.KeyRecord) bool { return record.KeyHash[0] == 3 },
+		func(write *Write) error { return n.store.Commit(write) }))
 	require.NoError(t, n.store.db.Flush())
 	n.runScript("key g2 id=5 offset=4\nkey g2 id=6 offset=5\ncommit")
 	var offsets []uint64
