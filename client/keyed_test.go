@@ -3,8 +3,10 @@ package client_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -96,4 +98,63 @@ func TestKeyedAppendsBeyondTheProducerWindow(t *testing.T) {
 func TestKeyedAppendsBeyondTheProducerWindowOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	checkKeyedAppends(t, startFixture(t, devcluster.Config{Binary: devtest.BuildRelease(t, devtest.FourthRelease)}), func(*client.Group) {})
+}
+
+// In each case the call at faultIndex has more than a producer's window of keyed calls in flight on either side, if the client permits it.
+func TestDeepPipelineSurvivesALostMessage(t *testing.T) {
+	t.Parallel()
+	const warmUpCount, callCount, faultIndex = 1000, 1400, 1200
+	f := startFixture(t, devcluster.Config{})
+	for _, name := range []string{"RequestOfAKeyedAppend", "ResponseToAPlainAppend"} {
+		f.run(name, func(t *testing.T, f *fixture) {
+			isPlain := name == "ResponseToAPlainAppend"
+			var faultRequestID atomic.Uint64
+			var isHolding, hasFailed atomic.Bool
+			group := f.createGroup()
+			writer := f.reopen(group, streamHooks{
+				method: api.Log_AppendStream_FullMethodName,
+				beforeSend: func(message any) error {
+					outgoing, requests := message.(*api.AppendRequests), &api.AppendRequests{}
+					err := requests.UnmarshalVT(outgoing.ProtoReflect().GetUnknown())
+					outgoing.Reset()
+					outgoing.Requests = slices.DeleteFunc(requests.Requests, func(request *api.AppendRequest) bool {
+						return string(request.Records[0].Data) == fmt.Sprint(faultIndex) && faultRequestID.CompareAndSwap(0, request.RequestId) && !isPlain
+					})
+					return err
+				},
+				afterReceive: func(message any) error {
+					responses := message.(*api.AppendResponses).Responses
+					isFault := faultRequestID.Load() != 0 && responses[len(responses)-1].RequestId >= faultRequestID.Load() && !hasFailed.Swap(true)
+					if isHolding.Swap(false) || isFault {
+						time.Sleep(500 * time.Millisecond) // The client sends what it may, and the group commits it.
+					}
+					if isFault {
+						return errInjected
+					}
+					return nil
+				},
+			}.buildConfig())
+			var records []string
+			var pending []pendingAppend
+			for index := range callCount {
+				if index == warmUpCount {
+					_, err := pending[index-1]()
+					require.NoError(t, err)
+					isHolding.Store(true)
+				}
+				key := fmt.Sprint(index)
+				if records = append(records, key); isPlain && index == faultIndex {
+					key = ""
+				}
+				pending = append(pending, startAppend(f.ctx, writer, records[index], client.WithKey(key)))
+			}
+			for index, wait := range pending {
+				result, err := wait()
+				require.NoError(t, err, "call %d", index)
+				require.Equal(t, client.AppendResult{Offset: uint64(index), Index: result.Index, Term: result.Term}, result)
+			}
+			require.Equal(t, records, f.readAll(group))
+			require.True(t, hasFailed.Load())
+		})
+	}
 }

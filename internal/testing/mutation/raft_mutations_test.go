@@ -106,6 +106,16 @@ var raftMutations = []mutation{
 		[]edit{{"r.log.CloneUnsavedKeys()", "nil"}},
 		test{"testing/simulation", "TestKeyThatIsUnsavedDuringItsReadIsADuplicate"},
 	},
+	{
+		"deep-pipeline-only-of-keys", "../client/pipeline.go",
+		[]edit{{" && p.head.sequence > p.unkeyedSequence", ""}},
+		test{"../client", "TestDeepPipelineSurvivesALostMessage"},
+	},
+	{
+		"deep-pipeline-predecessor", "../client/pipeline.go",
+		[]edit{{"return b.previousSequence", "return b.sequence"}},
+		test{"../client", "TestDeepPipelineSurvivesALostMessage"},
+	},
 	{"no-key-read-on-worker", "replica/proposal.go", []edit{{"r.leader.keys.countReadyProposals(r.leader.queue);", "len(leader.queue);"}}, noWorkerReads},
 	{"truncation-totals", "storage/logstore/truncation.go", []edit{{"truncation.Through != nil", "false"}}, noWorkerReads},
 	{"match-index-rule", "replica/raftgroup/check.go", []edit{{"e.Commit > match", "false"}}, ruleTable},
