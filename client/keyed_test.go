@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
@@ -89,7 +90,7 @@ func TestKeyedAppendsBeyondTheProducerWindow(t *testing.T) {
 		var isKilled atomic.Bool
 		checkKeyedAppends(t, f, func(group *client.Group) {
 			if !isKilled.Swap(true) {
-				f.findLeader(group).Kill()
+				assert.NoError(t, f.findLeader(group).Kill())
 			}
 		})
 	})

@@ -55,7 +55,7 @@ type pipeline struct {
 	unkeyedSequence uint64
 	// successCount counts the batches that have succeeded since the last rewind.
 	successCount uint64
-	isStopped         bool
+	isStopped    bool
 
 	lastPosition uint64
 	barriers     []barrier

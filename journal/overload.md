@@ -1,0 +1,54 @@
+# Shedding load in the client
+
+## Problem
+
+Three nodes with one core each, one open-loop client, a timeout of 2 s, on the shared machine:
+
+| Offered | Result |
+|---|---|
+| 50,000 reads/s | None completed after 6 s. 163,000 goroutines and 3 GiB, and a node was marked degraded. |
+| 100,000 keyed appends/s to 2,000 groups | 46,000/s, falling to 8,000/s within 10 s while the nodes stayed busy. It had not recovered 4 s after the load. |
+| 300,000 plain appends/s to 2,000 groups | All succeeded: a backlog only makes the batches larger. With 20,000 groups they collapse too. |
+
+| The client's CPU time during the reads | Share |
+|---|---|
+| The calls, half of it in gRPC's stream set-up, and nearly half in assisting the collector | 44% |
+| Scanning and copying stacks (overlaps the above) | 23% |
+| Timers | 15% |
+| The goroutines that poll stalled attempts | 13% |
+
+Every pending read had a gRPC stream, two timers, a deep stack and, after 200 ms, a second goroutine. Appends were bounded,
+but by bytes: a stream may hold 21,000 small requests in its node, which is more than 2 s of work. Every queue is FIFO, so every answer was late.
+
+## Options
+
+| Option | Judgment |
+|---|---|
+| A deadline in each request, checked before the proposal | Not built. The wait is in flow-control buffers, which the node cannot time without the client's clock. A FIFO queue that drops only expired work also settles where each survivor has no time left to commit. |
+| LIFO under load | It breaks call order, and starves the oldest calls of a closed loop. |
+| Refuse at the call, from queue length and rate | After a quiet period the rate is the demand, so a harmless burst is refused. A callback that appends again would recurse. |
+| Refuse from the last round trip | It lags by one round trip: at 3 times the capacity, a delay of half the timeout is seen when the queue is 1.5 timeouts long. |
+| A window with a fixed target delay | It would also slow loads that have long deadlines or none, and gain from deep batches. |
+| **Refuse when a call is about to be sent, from requests in flight and answer rate, only after late answers** | Chosen. |
+
+## Design
+
+`client/shed.go`. By Little's law a request takes the number in flight times the time per answer. A call with less time left than a margin times
+that is refused. The count is current, so the estimate does not lag. The margin is 0 until over 5% of the answers are late, rises to
+at most 2, and decays over 20 s: a cluster that meets its deadlines refuses nothing. Only batches without a sequence are shed, so
+order and deduplication are not involved.
+
+Reads first wait for one of a node's 1,024 slots, before any of the costs above. A slot expires after 0.5 s, so that downloads and reads
+that wait for an offset do not block the others, and the waiters of a dead node get to see the new route.
+
+## Wrong guesses
+
+- Counting a cancelled read as an answer. It frees its slot early, which inflated the rate: 74% of the capacity in the model instead of over 90%.
+- A margin of up to 3 keeps the queue shorter than necessary, and a node's capacity depends on the batches that a queue forms.
+
+## Limits
+
+- The first timeout or two of an overload are lost, because late answers are the evidence.
+- Calls that succeed under overload take half of their timeout or more.
+- Other clients than the Go client get only the nodes' backpressure. Uploads, and bulk appends below 257 pending calls, are not shed.
+- A timeout near the unloaded round trip also makes answers late. The client then sheds down to 256 pending appends, without gain.
