@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -84,6 +85,8 @@ type pipeline struct {
 	// hasProgress is set by a first attempt or a response, and cleared by the sweeper.
 	hasProgress bool
 	stall       stall
+	// hasTimedOut tells whether the call that the sweeper expired last had reached its deadline, or was cancelled.
+	hasTimedOut bool
 }
 
 func (p *pipeline) initialize(group *Group) {
@@ -322,7 +325,7 @@ func (p *pipeline) shedCalls(b *batch, message *outgoingMessage) (hasCalls bool)
 	}, &message.refusals)
 }
 
-// handleResponse ends one attempt, and reports whether its oldest call had ended. It ignores an attempt that was abandoned.
+// handleResponse ends one attempt, and reports whether its oldest call had timed out. It ignores an attempt that was abandoned.
 func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, due *completions) (isLate bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -331,9 +334,9 @@ func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, du
 		b = b.next
 	}
 	if b == p.unsent || source != p.target {
-		return true
+		return p.hasTimedOut
 	}
-	b.requestID, isLate = 0, b.calls[0].ctx.Err() != nil
+	b.requestID, isLate = 0, errors.Is(b.calls[0].ctx.Err(), context.DeadlineExceeded)
 	p.inFlightCount--
 	p.hasProgress = true
 	if p.ordersDuplicates && response.Duplicate && !response.OwnAttempt && b.settings.key != "" && (b != p.head || b.isSkipped) {

@@ -5,6 +5,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -18,8 +20,9 @@ const (
 
 // readLimit bounds the read attempts in flight to one node.
 type readLimit struct {
-	slots   chan struct{}
-	shedder shedder
+	slots       chan struct{}
+	waiterCount atomic.Int64
+	shedder     shedder
 }
 
 // readRouter marks the router of a call whose attempts take a slot of their node's readLimit.
@@ -36,36 +39,61 @@ func (c *Client) startAttempt(ctx context.Context, router router) (*node, func(e
 		limit := &target.reads
 		select {
 		case limit.slots <- struct{}{}:
-			return target, limit.holdSlot(), nil
+			return target, limit.holdSlot(ctx), nil
 		default:
 		}
-		select {
-		case limit.slots <- struct{}{}:
-		case <-ctx.Done():
-			return nil, nil, c.checkContext(ctx, api.Refusedf(api.Code_CODE_OVERLOADED, "%d reads are in flight to node %s", readSlotCount, target.address))
+		if err := target.waitForReadSlot(ctx); err != nil {
+			return nil, nil, err
 		}
 		if current := router.chooseNode(); current != target {
 			<-limit.slots
 			target = current
-		} else if limit.shedder.getLimit(time.Now()).isTooLate(ctx, readSlotCount) {
+		} else if limit.isTooLate(ctx, 0) {
 			<-limit.slots
 			return nil, nil, newShedError(target)
 		} else {
-			return target, limit.holdSlot(), nil
+			return target, limit.holdSlot(ctx), nil
 		}
 	}
 }
 
-func (l *readLimit) holdSlot() (release func(error)) {
+// waitForReadSlot refuses at once a call that would be late, because the garbage collector scans every waiting goroutine.
+func (n *node) waitForReadSlot(ctx context.Context) error {
+	waiterCount := int(n.reads.waiterCount.Add(1))
+	defer n.reads.waiterCount.Add(-1)
+	if n.reads.isTooLate(ctx, waiterCount) {
+		return newShedError(n)
+	}
+	select {
+	case n.reads.slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		err := n.client.checkContext(ctx, api.Refusedf(api.Code_CODE_OVERLOADED, "%d reads are in flight to node %s", readSlotCount, n.address))
+		n.reads.recordResult(ctx, err)
+		return err
+	}
+}
+
+// isTooLate allows for readSlotTimeout, which moves the queue of a silent node too.
+func (l *readLimit) isTooLate(ctx context.Context, waiterCount int) bool {
+	limit := l.shedder.getLimit(time.Now())
+	limit.timePerRequest = min(limit.timePerRequest, maxShedMargin*readSlotTimeout/readSlotCount)
+	return limit.isTooLate(ctx, readSlotCount+waiterCount)
+}
+
+func (l *readLimit) holdSlot(ctx context.Context) (release func(error)) {
 	timer := time.AfterFunc(readSlotTimeout, func() { <-l.slots })
 	return func(err error) {
-		if timer.Stop() {
+		if l.recordResult(ctx, err); timer.Stop() {
 			<-l.slots
 		}
-		if err == nil {
-			l.shedder.recordAnswers(time.Now(), 1, 0)
-		} else if api.GetCode(err) == api.Code_CODE_TIMEOUT {
-			l.shedder.recordAnswers(time.Now(), 0, 1)
-		}
+	}
+}
+
+func (l *readLimit) recordResult(ctx context.Context, err error) {
+	if hasBacklog := l.waiterCount.Load() > 0; api.GetCode(err) != api.Code_CODE_TIMEOUT {
+		l.shedder.recordAnswers(time.Now(), hasBacklog, 1, 0)
+	} else if !errors.Is(ctx.Err(), context.Canceled) {
+		l.shedder.recordAnswers(time.Now(), hasBacklog, 0, 1)
 	}
 }

@@ -123,3 +123,39 @@ func TestReadBehindStalledAttemptsGetsASlotAndTheCurrentRoute(t *testing.T) {
 		require.Equal(t, readSlotTimeout, time.Since(start))
 	})
 }
+
+func TestTimeoutsOfOtherReadsShedNoLongDeadline(t *testing.T) {
+	for name, interval := range map[string]time.Duration{"Idle": 200 * time.Millisecond, "SilentNode": 200 * time.Microsecond} {
+		synctest.Test(t, func(t *testing.T) {
+			c, silent, server := newOfflineClient(t), &fifoServer{serviceTime: time.Hour}, &fifoServer{serviceTime: 10 * time.Microsecond}
+			read := func(server *fifoServer, timeout time.Duration) error {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				return c.retry(ctx, readRouter{fixedRouter{c.seeds[0]}}, server.serve)
+			}
+			for start := time.Now(); time.Since(start) < 2*time.Second; time.Sleep(interval) {
+				go func() { _ = read(silent, time.Second) }()
+			}
+			const readCount = 2 * readSlotCount
+			results := make(chan error, readCount)
+			for range readCount {
+				go func() { results <- read(server, 10*time.Second) }()
+			}
+			for range readCount {
+				require.NoError(t, <-results, name)
+			}
+		})
+	}
+}
+
+func TestShedderIgnoresLateAnswersWithoutABacklog(t *testing.T) {
+	for _, hasBacklog := range []bool{false, true} {
+		var s shedder
+		now := time.Now()
+		for range 3 {
+			now = now.Add(shedInterval)
+			s.recordAnswers(now, hasBacklog, 1, 1)
+		}
+		require.Equal(t, hasBacklog, s.getLimit(now).timePerRequest > 0)
+	}
+}

@@ -26,6 +26,8 @@ const (
 	maxShedAge = 5 * time.Second
 	// minShedCallCount is the number of pending appends up to which a client sheds none.
 	minShedCallCount = 256
+	// minBacklogRequestCount is the number of requests in flight from which an append stream has a backlog.
+	minBacklogRequestCount = 32
 )
 
 // shedder estimates the time that one queue of a node takes. It refuses nothing until answers
@@ -41,26 +43,25 @@ type shedder struct {
 	margin float64
 }
 
-// recordAnswers counts answerCount answers, and lateCount requests whose call ended before their answer.
-func (s *shedder) recordAnswers(now time.Time, answerCount, lateCount int) {
+// recordAnswers counts answerCount answers, and lateCount requests whose deadline preceded their answer.
+// Without hasBacklog it discards the interval, whose rate is the callers' and not the node's.
+func (s *shedder) recordAnswers(now time.Time, hasBacklog bool, answerCount, lateCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.answerCount, s.lateCount = s.answerCount+answerCount, s.lateCount+lateCount
 	elapsed := now.Sub(s.startTime)
-	switch {
-	case elapsed < shedInterval:
+	if hasBacklog && elapsed < shedInterval {
 		return
-	case elapsed > maxShedAge:
-		s.weightedSeconds, s.weightedAnswerCount, s.margin = 0, 0, 0
-	default:
+	}
+	marginChange := -shedMarginDecay * elapsed.Seconds()
+	if hasBacklog && elapsed <= maxShedAge {
 		s.weightedSeconds = s.weightedSeconds*shedHistoryWeight + elapsed.Seconds()
 		s.weightedAnswerCount = s.weightedAnswerCount*shedHistoryWeight + float64(s.answerCount)
 		if lateFraction := float64(s.lateCount) / float64(max(s.answerCount, s.lateCount, 1)); lateFraction > maxLateFraction {
-			s.margin = min(s.margin+shedMarginGain*lateFraction, maxShedMargin)
-		} else {
-			s.margin = max(s.margin-shedMarginDecay*elapsed.Seconds(), 0)
+			marginChange = shedMarginGain * lateFraction
 		}
 	}
+	s.margin = min(max(s.margin+marginChange, 0), maxShedMargin)
 	s.startTime, s.answerCount, s.lateCount = now, 0, 0
 }
 

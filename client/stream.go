@@ -226,6 +226,7 @@ func (s *appendSession) runReceiver() {
 		}
 		s.node.recordAnswer()
 		s.mutex.Lock()
+		hasBacklog := len(s.pending) >= minBacklogRequestCount
 		for _, response := range message.Responses {
 			senders = append(senders, s.pending[response.RequestId])
 			delete(s.pending, response.RequestId)
@@ -237,7 +238,7 @@ func (s *appendSession) runReceiver() {
 				lateCount++
 			}
 		}
-		s.shedder.recordAnswers(time.Now(), len(senders), lateCount)
+		s.shedder.recordAnswers(time.Now(), hasBacklog, len(senders), lateCount)
 		senders = senders[:0]
 		due.dispatch(s.node.client.budget)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -78,6 +79,7 @@ func (p *pipeline) expireCalls(due *completions) {
 		if ctx.Err() == nil && !client.isClosed() {
 			return nil
 		}
+		p.hasTimedOut = errors.Is(ctx.Err(), context.DeadlineExceeded)
 		lastFailure := p.retrier.lastFailure
 		if p.target != nil {
 			// Calls with short timeouts must also discover a silent node.
