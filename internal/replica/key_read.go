@@ -48,8 +48,6 @@ type KeyRead struct {
 
 	// queries must use no memory that changes.
 	queries []func(keyFinder)
-	// hashes holds the queries that look up one key and nothing else.
-	hashes []logstore.KeyHash
 	// The next four fields describe the start of the read, and never change.
 	store          *logstore.Store
 	keyCount       uint64
@@ -66,10 +64,7 @@ type KeyRead struct {
 
 // Read looks up the records. Any goroutine may call it, once, before Set.FinishKeyRead.
 func (k *KeyRead) Read() {
-	k.stored = make(map[keyLookup]*pb.KeyRecord, len(k.queries)+len(k.hashes))
-	k.err = k.store.VisitHashes(k.GroupID, k.hashes, func(hash logstore.KeyHash, record *pb.KeyRecord) {
-		k.stored[keyLookup{makeTerm(logstore.TermKey, hash[:]), k.keyCount}] = record
-	})
+	k.stored = make(map[keyLookup]*pb.KeyRecord, len(k.queries))
 	k.runQueries(k.queries...)
 }
 
@@ -219,10 +214,7 @@ func (k *keyReader) readQueueKeys(r *replica) {
 		r.markDirty()
 	}}
 	for _, p := range proposals {
-		keyed := getKeyedRequest(p)
-		if a, isAppend := keyed.(*Append); isAppend && a.Batch.ImportFile == nil {
-			read.hashes = append(read.hashes, logstore.KeyHash(a.Batch.KeyHash))
-		} else if keyed != nil {
+		if keyed := getKeyedRequest(p); keyed != nil {
 			read.queries = append(read.queries, keyed.makeKeyQuery(r))
 		}
 	}
@@ -230,14 +222,14 @@ func (k *keyReader) readQueueKeys(r *replica) {
 	k.startRead(r, read)
 }
 
-// makeKeyQuery returns the lookups of resolveKeyDuplicate for an imported file. It copies their inputs, because the Append may be answered first.
+// makeKeyQuery returns the lookups of resolveKeyDuplicate. It copies their inputs, because the Append may be answered first.
 func (a *Append) makeKeyQuery(r *replica) func(keyFinder) {
 	if a.Options.GetImportFile() != nil {
 		return a.makeImportQuery(r)
 	}
-	hash := logstore.KeyHash(a.Batch.KeyHash)
+	hash, isImport := logstore.KeyHash(a.Batch.KeyHash), a.Batch.ImportFile != nil
 	return func(find keyFinder) {
-		if key := find.get(hash[:]); key != nil {
+		if key := find.get(hash[:]); key != nil && isImport {
 			listDueBlocks(find, []*pb.KeyRecord{key}, math.MaxInt64)
 		}
 	}

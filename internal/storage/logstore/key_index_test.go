@@ -103,21 +103,3 @@ func TestKeyIndexIsRebuiltAfterABootOfAnOlderBinary(t *testing.T) {
 	require.Equal(t, []uint64{2, 3, 4, 5}, n.listSequences(2, 0, math.MaxUint64))
 	require.Zero(t, n.countRows(prefixKeyIndex, 3), "a replica that was removed during the scan")
 }
-
-func TestVisitHashesFindsWhatGetKeyFinds(t *testing.T) {
-	n := startTestNode(t)
-	n.runScript("create g2\ncreate g3\nkey g2 id=1 offset=1\nkey g2 id=3 offset=2\nkey g2 id=5 offset=3\nkey g3 id=4 offset=1\ncommit")
-	require.NoError(t, n.store.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	require.NoError(t, n.store.DeleteKeys(2, func(record *pb.KeyRecord) bool { return record.KeyHash[0] == 3 },
-		func(write *Write) error { return n.store.Commit(write) }))
-	require.NoError(t, n.store.db.Flush())
-	n.runScript("key g2 id=5 offset=4\nkey g2 id=6 offset=5\ncommit")
-	var offsets []uint64
-	require.NoError(t, n.store.VisitHashes(2, []KeyHash{{7}, {6}, {5}, {1}, {4}, {3}, {5}, {0}}, func(hash KeyHash, record *pb.KeyRecord) {
-		expected, err := n.store.GetKey(2, hash)
-		require.NoError(t, err)
-		require.True(t, expected.EqualVT(record), "hash %x", hash)
-		offsets = append(offsets, record.GetResult().GetOffset())
-	}))
-	require.Equal(t, []uint64{0, 1, 0, 0, 4, 4, 5, 0}, offsets)
-}
