@@ -22,8 +22,9 @@ const (
 	shedMarginDecay = 0.1
 	// shedHistoryWeight is the weight of the earlier intervals in the answer rate.
 	shedHistoryWeight = 0.8
-	// maxShedAge is the time without an answer after which a shedder has no estimate.
-	maxShedAge = 5 * time.Second
+	// An estimate needs minShedIntervalCount intervals with a backlog, so that one stall yields none. It expires maxShedAge after the last.
+	minShedIntervalCount = 5
+	maxShedAge           = 1500 * time.Millisecond
 	// minShedCallCount is the number of pending appends up to which a client sheds none.
 	minShedCallCount = 256
 	// minBacklogRequestCount is the number of requests in flight from which an append stream has a backlog.
@@ -37,6 +38,13 @@ type shedder struct {
 	// answerCount and lateCount cover the interval since startTime.
 	startTime              time.Time
 	answerCount, lateCount int
+	shedEstimate
+}
+
+// shedEstimate covers the intervalCount intervals of one backlog, of which the last ended at endTime.
+type shedEstimate struct {
+	intervalCount int
+	endTime       time.Time
 	// The quotient of these decaying sums is the time per answer.
 	weightedSeconds, weightedAnswerCount float64
 	// margin multiplies the estimate.
@@ -53,15 +61,19 @@ func (s *shedder) recordAnswers(now time.Time, hasBacklog bool, answerCount, lat
 	if hasBacklog && elapsed < shedInterval {
 		return
 	}
-	marginChange := -shedMarginDecay * elapsed.Seconds()
+	if now.Sub(s.endTime) > maxShedAge {
+		s.shedEstimate = shedEstimate{}
+	}
 	if hasBacklog && elapsed <= maxShedAge {
+		s.intervalCount, s.endTime = s.intervalCount+1, now
 		s.weightedSeconds = s.weightedSeconds*shedHistoryWeight + elapsed.Seconds()
 		s.weightedAnswerCount = s.weightedAnswerCount*shedHistoryWeight + float64(s.answerCount)
 		if lateFraction := float64(s.lateCount) / float64(max(s.answerCount, s.lateCount, 1)); lateFraction > maxLateFraction {
-			marginChange = shedMarginGain * lateFraction
+			s.margin = min(s.margin+shedMarginGain*lateFraction, maxShedMargin)
+		} else {
+			s.margin = max(s.margin-shedMarginDecay*elapsed.Seconds(), 0)
 		}
 	}
-	s.margin = min(max(s.margin+marginChange, 0), maxShedMargin)
 	s.startTime, s.answerCount, s.lateCount = now, 0, 0
 }
 
@@ -74,7 +86,7 @@ type shedLimit struct {
 func (s *shedder) getLimit(now time.Time) shedLimit {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.margin == 0 || now.Sub(s.startTime) > maxShedAge {
+	if s.intervalCount < minShedIntervalCount || now.Sub(s.endTime) > maxShedAge {
 		return shedLimit{}
 	}
 	return shedLimit{now, time.Duration(s.margin * s.weightedSeconds / max(s.weightedAnswerCount, 1) * float64(time.Second))}
