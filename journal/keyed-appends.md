@@ -37,4 +37,19 @@ CPU time in µs per append, from profiles of 4 s on the shared machine. Each of 
 | Stream receiver | 2.4 | 2.4 |
 | Compaction | 2.1 | 3.6 |
 
-Each `Get` opened every table again, and skipped the filters of the lowest level. `Store.VisitHashes` sorts a queue's hashes and moves one iterator forward.
+Each `Get` opened every table again, and skipped the filters of the lowest level. The sorted pass moved one iterator forward over a queue's hashes.
+
+## Results
+
+Keyed appends per second of 4,096 blocking callers, 5 s, three nodes with four cores. A separate machine, alternating; its host withheld 41 to 505 CPU seconds per run.
+
+| | One group | 200 groups |
+|---|---|---|
+| Before | 17,100; 15,200; 6,200 | 102,000; 94,000; 65,000 |
+| Deep pipeline | 54,400; 23,700; 59,200 | 88,000; 41,000; 43,000 |
+| With the sorted pass | 33,600; 54,200; 38,400 | 66,000; 43,000; 93,000 |
+
+The 200 groups have 41 calls each, so the deep pipeline does not apply to them: that column shows the noise. The shared machine gave 62,000 and 84,000 for one group, one run each.
+
+The sorted pass showed no gain in that noise, so it was removed: see the commits "Look a queue's keys up in one sorted pass" and "Remove the sorted key lookup".
+The goal of 120,000/s needs every serial stage below 8 µs, and the lookup takes 11. Time the sorted pass again on a quiet machine, also with 10 million keys.

@@ -41,8 +41,28 @@ order and deduplication are not involved.
 Reads first wait for one of a node's 1,024 slots, before any of the costs above. A slot expires after 0.5 s, so that downloads and reads
 that wait for an offset do not block the others, and the waiters of a dead node get to see the new route.
 
+## Results
+
+A separate machine, three alternating runs, before the last correction of the estimate's expiry and before the nodes' pacing. Its host withheld 41 to 505 CPU seconds
+per run, so the runs differ more than they should. The three loads ran at once on three clusters of one-core nodes. Each figure is the successes per second from
+second 5 to 15, with a timeout of 2 s. Appends were offered at 3 times the rate of 20,000 blocking callers just before, of which the percentages are.
+That understates the capacity, which grows with the batches.
+
+| Load | Before | After |
+|---|---|---|
+| 75,000 reads/s | 167; 36; 0 | **35**; 21,300; 15,800 |
+| Keyed appends, 2,000 groups | 24,500 (114%); 0; 10,000 (52%) | 3,800 (53%); 19,000 (126%); 12,500 (77%) |
+| Plain appends, 20,000 groups | 8,300 (35%); 4,300 (31%); 39,200 (268%) | 43,100 (187%); 26,000 (112%); 51,400 (282%) |
+
+In the first run after the change, which lost the 505 s, reads still collapsed, at 252 MiB. Probably the client could not even start 75,000 goroutines per second.
+On the shared machine, 70,000 reads/s gave 24,000 to 29,000/s with all three nodes at a full core, and 200,000 plain appends/s gave 23,000 to 33,000/s
+against 0 before. Without deadlines the same nodes took 70,000/s from a backlog of 2 s. On virtual time, a FIFO server keeps 93 to 96% of its capacity.
+
 ## Wrong guesses
 
+- Measuring all the time. Without a backlog the rate is the callers', and a review showed that one cancelled call made an idle client refuse 84% of a burst.
+  One stall did the same for seconds. Now only deadlines count, and an estimate needs five intervals with a backlog and expires 1.5 s after the last.
+- Refusing a read only when it gets its slot. The goroutines of 2 s then wait, and a client short of CPU time collapsed again. It is now also refused on arrival.
 - Counting a cancelled read as an answer. It frees its slot early, which inflated the rate: 74% of the capacity in the model instead of over 90%.
 - A margin of up to 3 keeps the queue shorter than necessary, and a node's capacity depends on the batches that a queue forms.
 
@@ -51,4 +71,5 @@ that wait for an offset do not block the others, and the waiters of a dead node 
 - The first timeout or two of an overload are lost, because late answers are the evidence.
 - Calls that succeed under overload take half of their timeout or more.
 - Other clients than the Go client get only the nodes' backpressure. Uploads, and bulk appends below 257 pending calls, are not shed.
+- Reads that take over 0.5 s each, such as large pages on a slow link, are limited only to 2,048 starts per second and node.
 - A timeout near the unloaded round trip also makes answers late. The client then sheds down to 256 pending appends, without gain.
