@@ -95,6 +95,8 @@ lost after 1,024 other producers have written cannot be retried (`TestFirstAppen
 
 ## What remains
 
+The highest rate within the bound, the peak, and closed loops on one machine were not timed with the final code.
+
 Profiles with `perf` of one node, on a busy machine. The rows of allocation and of the library are parts of the others.
 
 | Part | 3 nodes, before | 3 nodes, after | 12 nodes, after |
