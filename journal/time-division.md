@@ -102,3 +102,27 @@ round trips of 3 ms through a tunnel that limits the uncapped runs, 10,000 write
 Neither version met the bound under the cap. The model reproduced the new one's miss once bulk requests had gaps (57 ms): a quota lets a short burst pass
 at the device's full rate, which inflated the measured throughput. An interval now lasts until the disk was busy for 75 ms, which gives 16 ms in the model.
 That fix was not measured under a real cap, and no run saturated an uncapped disk of a single node.
+
+## Result: removed again
+
+The final design against its parent, which already paces the leader's appends. Alternating runs on an otherwise idle VM; MiB/s@p99 in ms.
+No run had an election, a failed request or a failed check. The same I/O without Raft reached 801@11 there.
+
+| Load | Window | Parent | Time division |
+|---|---|---|---|
+| Main job | 20 s | 644@25, 682@20, 702@20 | 681@29, 749@19, 666@21 |
+| Full load | 9 s | 255@106, 530@28, 399@25 | 276@28, 314@43, 520@25 |
+| `--flood batches` | 3 s | 130@23 | 351@31 |
+| `--flood records` | 3 s | 307@19 | 292@20 |
+| 6 nodes, files of 256 KiB to 2 MiB | 3 s | 359@22 | 310@22 |
+| CPU-seconds of the VM for one run of three loads | | 717 to 720 | 643 to 679 |
+
+The main job's medians are equal, the full load's is lower, the batch flood leaves the latency bound, and the source is 417 lines longer. So the code was removed,
+with package `commit` and the stepwise shortening, and everything above describes the removed code.
+
+**This does not refute the design.** The problem is the controller's collapse in windows of 60 s, and these windows are too short to show it: the parent already
+has 85% of the roofline in them. No window of 60 s was measured with either commit. That is the next step. Three more follow from the numbers:
+
+- With a fixed bound of 2 MiB, a pause of 40 ms and no rate limit, the full load had 538@42 and 615@44. The rate limit probably costs that difference, and it is most of the new code.
+- A commit's bulk writes may take 8 ms, which is too long for batch floods on a shared disk.
+- Much of the time went into the controller for the model's scenarios, before the plain mechanism had been timed against its parent. The reverse order would have been better.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
 )
 
@@ -96,7 +95,7 @@ func TestBulkWritesWaitForTheDiskAndPayTheirSize(t *testing.T) {
 
 func TestStalledCommitLeavesTheDiskToMaintenance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := scheduler.New(0).NewDisk()
+		queue := scheduler.New(0).NewQueue(scheduler.Resource{MinBytes: 1 << 10, InitialBytes: 1 << 20, MaxBytes: 1 << 20})
 		pacing, bulk := writerPacing{queue: queue}, bulkQueue{groups: map[uint64]*bulkGroup{}}
 		require.True(t, bulk.add(newSizedWrite(1, 4_000_000)))
 		require.Len(t, pacing.addBulkWrites(nil, 0, &bulk), 1)
@@ -106,10 +105,11 @@ func TestStalledCommitLeavesTheDiskToMaintenance(t *testing.T) {
 	})
 }
 
-func TestOnlyUncommittedEntriesCountAsSmallWrites(t *testing.T) {
-	for commit, isAwaited := range map[uint64]bool{4: true, 5: false} {
-		entry := &Entry{Position: Position{Index: 5}, commit: commit, Body: pb.Entry{Batches: []*pb.Batch{{RecordCount: 1}}}}
-		write := &Write{groupID: 1, operations: []operation{{entry: entry}}}
-		require.Equal(t, isAwaited, write.hasAwaitedSmallRecords(), "commit index %d", commit)
+func TestOnlyUncommittedEntriesAreTimed(t *testing.T) {
+	pacing := writerPacing{queue: scheduler.New(0).NewQueue(scheduler.Resource{})}
+	for commit, isTimed := range map[uint64]bool{4: true, 5: false} {
+		write := &Write{groupID: 1, operations: []operation{{entry: &Entry{Position: Position{Index: 5}, commit: commit}}}}
+		pacing.startWrite(write)
+		require.Equal(t, isTimed, !write.readyTime.IsZero(), "commit index %d", commit)
 	}
 }
