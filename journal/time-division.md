@@ -1,5 +1,7 @@
 # Time division of the disk
 
+Commit 5f86055a has this design, and d9c84333 removes it: see [the result](#result-removed-again).
+
 ## Problem
 
 The main job reached 360 to 460 MiB/s in windows of 60 s, where the same I/O without Raft reaches 850 to 1,000. A commit is two syncs, and each
@@ -52,12 +54,12 @@ without reaching the latency bound, because three nodes lowered it in turn for l
 
 | Suspect | Finding, from timelines of 30 to 50 s |
 |---|---|
-| Other nodes' bulk requests | The main cause. A node whose commit is longer than its neighbors' meets their refilled queue in each remaining pass. |
+| Other nodes' bulk requests | Probably the main cause, inferred from the gain of longer pauses. A node whose commit is longer than its neighbors' meets their refilled queue in each remaining pass. |
 | Third syncs | They make commits unequal. A summary averages 12.8 KB (4.2 KB of it Pebble's batch), and `log-tail` holds 16 KB, so 16% of the commits need one, and any delay causes more. Syncing the empty frame beside the record would let `log-tail` skip a sequence, which its damage check relies on. A larger slot needs a new format. |
 | Discards | 100 to 200 MiB/s, about 70% of it from shortening recycled files. The worst seconds do not have more. When throughput falls, recycled files expire and discards reach 500 MiB/s. |
 | Collections | 2 per second on three nodes, 0.1 core per node, in good and bad seconds alike. |
 | New segments | 2 took over 8 ms in 30 s, and 64 in 50 s with the first design. |
-| The device | In phases of 2 to 5 s it takes twice as long per request. These are the seconds with a p99 above 50 ms. |
+| The device | The p99 exceeds 50 ms in phases of several seconds, and such slices have slower bulk requests too. That the device causes this was not isolated. |
 
 Shortening a recycled file, and removing a table or segment, now take steps of 2 MiB under permits, so no discard of up to 32 MiB starts during a commit.
 Its gain alone is within the noise, apart from the tail above. The main job without recycled files was not measured.
