@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -76,6 +77,27 @@ func (b *streamedBody) Close() error {
 	return nil
 }
 
+// drainedBody is a response body that outlasts its link, because a node that has stopped can leave its last
+// bytes in the sockets' buffers. Once linkCtx has ended, a read that blocks for probeValidity calls cancel.
+type drainedBody struct {
+	io.ReadCloser
+	linkCtx context.Context
+	cancel  context.CancelFunc
+}
+
+func (b drainedBody) Read(buffer []byte) (int, error) {
+	done := make(chan struct{})
+	defer close(done)
+	defer context.AfterFunc(b.linkCtx, func() {
+		select {
+		case <-done:
+		case <-time.After(probeValidity):
+			b.cancel()
+		}
+	})()
+	return b.ReadCloser.Read(buffer)
+}
+
 // proxy sends the request to another node and streams its response back, unless that is a retriable error.
 func (c *call) proxy(routed *routedCall, next hop, operation routedOperation) error {
 	// A pooled connection outlives its node for a moment. Without this, a write just after a crash would have an unknown outcome.
@@ -98,9 +120,12 @@ func (c *call) proxy(routed *routedCall, next hop, operation routedOperation) er
 			}
 		}()
 	}
+	requestCtx, cancel := context.WithCancel(c.request.Context())
+	defer cancel()
+	detachRequest := context.AfterFunc(ctx, cancel)
 	var hasConnection atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }}
-	request := c.buildForwardedRequest(next, routed.groupID).WithContext(httptrace.WithClientTrace(ctx, trace))
+	request := c.buildForwardedRequest(next, routed.groupID).WithContext(httptrace.WithClientTrace(requestCtx, trace))
 	body := &streamedBody{source: operation.streamedBody}
 	defer body.Close()
 	if operation.streamedBody != nil {
@@ -120,6 +145,9 @@ func (c *call) proxy(routed *routedCall, next hop, operation routedOperation) er
 	}
 	defer response.Body.Close()
 	if response.StatusCode < http.StatusMultipleChoices {
+		if !operation.isTail && detachRequest() {
+			response.Body = drainedBody{response.Body, ctx, cancel}
+		}
 		c.relayResponse(response, response.Body)
 		return nil
 	}

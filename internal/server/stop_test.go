@@ -100,3 +100,27 @@ func TestGracefulStopFinishesHTTPTransfers(t *testing.T) {
 	calls.Wait()
 	c.requireEqualRecords(c.addresses[2], "events", data, recordCount)
 }
+
+// The leader's request ends once its last bytes are in the sockets' buffers, and the entry node's probes then fail.
+func TestForwardedDownloadOutlastsTheStopOfTheLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, Config{})
+	c.createGroupLedBy(c.addresses[0], "events")
+	data := generateBytes(1, 32<<20)
+	c.appendRecord(c.addresses[0], "events", data)
+	response, err := c.newHTTPClient().Get(c.getURL(c.addresses[1], "/v1/groups/events/records/0"))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	stopped := make(chan error, 1)
+	go func() { stopped <- c.nodes[0].stop() }()
+	var content bytes.Buffer
+	for len(stopped) == 0 {
+		_, _ = io.CopyN(&content, response.Body, 128<<10) // The last read reports any error.
+		time.Sleep(20 * time.Millisecond)
+	}
+	require.NoError(t, <-stopped)
+	time.Sleep(3 * probeInterval)
+	_, err = content.ReadFrom(response.Body)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(data, content.Bytes()))
+}
