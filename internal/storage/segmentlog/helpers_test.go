@@ -90,8 +90,14 @@ type silentLogger struct{ pebble.Logger }
 
 func (silentLogger) Infof(string, ...any) {}
 
-func (l *testLog) open() (err error) {
-	require.NoError(l.t, sidestore.CreateDirectory(l.fs, l.config.Directory, 0o700))
+func (l *testLog) open() error {
+	l.openPebble()
+	return l.openLog()
+}
+
+func (l *testLog) openPebble() {
+	err := sidestore.CreateDirectory(l.fs, l.config.Directory, 0o700)
+	require.NoError(l.t, err)
 	l.config.DB, err = pebble.Open(l.config.Directory, &pebble.Options{
 		// The writer of the default table format pools channels, which must not pass from one synctest bubble to another.
 		FormatMajorVersion: pebble.FormatValueSeparation,
@@ -99,6 +105,9 @@ func (l *testLog) open() (err error) {
 		FS: l.fs, ReadOnly: l.config.ReadOnly, MemTableSize: 1 << 20, Logger: silentLogger{pebble.DefaultLogger},
 	})
 	require.NoError(l.t, err)
+}
+
+func (l *testLog) openLog() (err error) {
 	require.NoError(l.t, localfile.SyncDirectoryFS(l.fs, l.config.Directory))
 	if l.Log, err = Open(l.config); err != nil {
 		require.NoError(l.t, l.config.DB.Close())

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"maps"
 	"path"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -305,17 +306,24 @@ func TestPowerLossAtTheSwitchToFormat4LosesNothing(t *testing.T) {
 	former.commitFrames(2)
 	l := former.loadCrashImage(1)
 	var images []*testLog
+	var mutex sync.Mutex // Pebble removes its obsolete files on another goroutine.
+	// Without the main store's file system wrappers, Pebble's own start does not survive a power loss.
+	l.openPebble()
 	l.fs.SetObserver(func(faultfs.Event) {
-		// Without the main store's file system wrappers, Pebble's own start does not survive a power loss.
-		for seed := uint64(0); seed < 4 && l.config.DB != nil; seed++ {
+		mutex.Lock()
+		defer mutex.Unlock()
+		for seed := range uint64(4) {
 			images = append(images, l.loadCrashImage(seed))
 		}
 	})
-	require.NoError(t, l.open())
+	require.NoError(t, l.openLog())
 	l.commitVote(0)
 	l.fs.SetObserver(nil)
-	require.NotEmpty(t, images)
-	for _, image := range images {
+	mutex.Lock()
+	capturedImages := images
+	mutex.Unlock()
+	require.NotEmpty(t, capturedImages)
+	for _, image := range capturedImages {
 		require.NoError(t, image.open())
 		image.requireConsistent()
 		image.close()
