@@ -92,5 +92,5 @@ func IsBulk(sizeBytes, recordCount int) bool {
 	return sizeBytes >= minBulkBytes && (sizeBytes > maxSmallBatchBytes || sizeBytes >= recordCount*minBulkRecordBytes)
 }
 
-// LinkMarkerPrefix starts LinkRecordRequest.Marker.
-const LinkMarkerPrefix = ".partial-"
+// LinkMarkerPrefix starts the file name of LinkRecordRequest.MarkerPath, and the link's path is MarkerPath + LinkSuffix.
+const LinkMarkerPrefix, LinkSuffix = ".partial-", ".link"

@@ -3301,11 +3301,10 @@ type LinkRecordRequest struct {
 	Offset uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Must equal Record.digest.
 	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
-	// Absolute, without symbolic links. If it exists, the call fails with CODE_CONFLICT.
-	Path string `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
-	// The name of a file that the caller has created beside path: ".partial-" and a random suffix.
-	// It proves that the caller sees the same directory as the node, and may write to it.
-	Marker        string `protobuf:"bytes,6,opt,name=marker,proto3" json:"marker,omitempty"`
+	// The absolute path, without symbolic links, of a file that the caller has created, named ".partial-" and a random suffix.
+	// It proves that the caller sees the same directory as the node, and may write to it. The link is marker_path + ".link".
+	// The caller renames it and syncs the directory. After any result, it removes marker_path first, and then a remaining link.
+	MarkerPath    string `protobuf:"bytes,5,opt,name=marker_path,json=markerPath,proto3" json:"marker_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3368,16 +3367,9 @@ func (x *LinkRecordRequest) GetDigest() []byte {
 	return nil
 }
 
-func (x *LinkRecordRequest) GetPath() string {
+func (x *LinkRecordRequest) GetMarkerPath() string {
 	if x != nil {
-		return x.Path
-	}
-	return ""
-}
-
-func (x *LinkRecordRequest) GetMarker() string {
-	if x != nil {
-		return x.Marker
+		return x.MarkerPath
 	}
 	return ""
 }
@@ -4980,14 +4972,14 @@ const file_api_log_proto_rawDesc = "" +
 	"\x12ReadRecordResponse\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.sidelog.v1.RecordR\x06record\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\x04R\agroupId\"\xa0\x01\n" +
+	"\bgroup_id\x18\x03 \x01(\x04R\agroupId\"\x95\x01\n" +
 	"\x11LinkRecordRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x12\n" +
-	"\x04path\x18\x05 \x01(\tR\x04path\x12\x16\n" +
-	"\x06marker\x18\x06 \x01(\tR\x06marker\"\x14\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1f\n" +
+	"\vmarker_path\x18\x05 \x01(\tR\n" +
+	"markerPath\"\x14\n" +
 	"\x12LinkRecordResponse\"g\n" +
 	"\x10SubscribeRequest\x12)\n" +
 	"\x03add\x18\x01 \x03(\v2\x17.sidelog.v1.ReadRequestR\x03add\x12(\n" +

@@ -66,7 +66,7 @@ type LogClient interface {
 	FindOffset(ctx context.Context, in *FindOffsetRequest, opts ...grpc.CallOption) (*FindOffsetResponse, error)
 	// ReadRecord streams the bytes of one record, inline or sideloaded.
 	ReadRecord(ctx context.Context, in *ReadRecordRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadRecordResponse], error)
-	// LinkRecord makes the addressed node hard-link its side file of a record below its --export-dir, durably. It is never forwarded.
+	// LinkRecord makes the addressed node hard-link its side file of a record to a temporary name below its --export-dir. It is never forwarded.
 	LinkRecord(ctx context.Context, in *LinkRecordRequest, opts ...grpc.CallOption) (*LinkRecordResponse, error)
 	// Subscribe follows any number of groups on one stream.
 	Subscribe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SubscribeRequest, SubscribeResponse], error)
@@ -272,7 +272,7 @@ type LogServer interface {
 	FindOffset(context.Context, *FindOffsetRequest) (*FindOffsetResponse, error)
 	// ReadRecord streams the bytes of one record, inline or sideloaded.
 	ReadRecord(*ReadRecordRequest, grpc.ServerStreamingServer[ReadRecordResponse]) error
-	// LinkRecord makes the addressed node hard-link its side file of a record below its --export-dir, durably. It is never forwarded.
+	// LinkRecord makes the addressed node hard-link its side file of a record to a temporary name below its --export-dir. It is never forwarded.
 	LinkRecord(context.Context, *LinkRecordRequest) (*LinkRecordResponse, error)
 	// Subscribe follows any number of groups on one stream.
 	Subscribe(grpc.BidiStreamingServer[SubscribeRequest, SubscribeResponse]) error

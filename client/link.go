@@ -51,7 +51,7 @@ func (g *Group) LinkRecord(ctx context.Context, record *api.Record, path string)
 	if errors.Is(err, fs.ErrExist) {
 		result, err = LinkResult{Method: MethodExisting}, g.checkExistingFile(record, path)
 	}
-	if err == nil && result.Method != MethodLinked {
+	if err == nil {
 		err = syncPath(filepath.Dir(localpath.Clean(path)))
 	}
 	if _, isAPIError := errors.AsType[*api.Error](err); err != nil && !isAPIError {
@@ -68,7 +68,7 @@ func (g *Group) createRecordFile(ctx context.Context, record *api.Record, path s
 	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 		return LinkResult{}, cmp.Or(err, fs.ErrExist)
 	}
-	directory, name := filepath.Split(path)
+	directory, _ := filepath.Split(path)
 	directory, err := localpath.ResolveDirectory(directory)
 	if err != nil {
 		return LinkResult{}, err
@@ -78,32 +78,33 @@ func (g *Group) createRecordFile(ctx context.Context, record *api.Record, path s
 	if err != nil {
 		return LinkResult{}, err
 	}
-	defer func() { _, _ = marker.Close(), os.Remove(marker.Name()) }() // A copy has been synced.
-	copyReason := g.requestLink(ctx, record, filepath.Join(directory, name), filepath.Base(marker.Name()))
-	if copyReason == "" {
-		return LinkResult{Method: MethodLinked}, nil
+	// A copy has been synced. The marker is removed first, so the node removes a link that it creates after that.
+	defer func() { _, _, _ = marker.Close(), os.Remove(marker.Name()), os.Remove(marker.Name()+api.LinkSuffix) }()
+	linkErr := g.createLink(ctx, record, marker.Name(), path)
+	if linkErr == nil || errors.Is(linkErr, fs.ErrExist) {
+		return LinkResult{Method: MethodLinked}, linkErr
 	}
 	if err = g.WriteData(ctx, record, marker); err == nil {
 		defer progress.Sustain(ctx)()
 		err = marker.Sync()
 	}
 	if err == nil {
-		err = os.Link(marker.Name(), path) // A rename would replace a file.
+		err = os.Link(marker.Name(), path) // Unlike renameExclusively, this works on NFS.
 	}
-	return LinkResult{Method: MethodCopied, CopyReason: copyReason}, err
+	return LinkResult{Method: MethodCopied, CopyReason: linkErr.Error()}, err
 }
 
-// requestLink makes one attempt, and returns an empty copyReason if the local node has created path.
-func (g *Group) requestLink(ctx context.Context, record *api.Record, path, marker string) (copyReason string) {
+// createLink makes one attempt. Only the client creates path, because the node may run the request after the timeout.
+func (g *Group) createLink(ctx context.Context, record *api.Record, markerPath, path string) error {
 	if !record.Sideloaded {
-		return "the record is inline"
+		return errors.New("the record is inline")
 	}
 	if g.client.config.LocalAddress == "" {
-		return "Config.LocalAddress is empty"
+		return errors.New("Config.LocalAddress is empty")
 	}
 	local, timeout := g.client.getNode(g.client.config.LocalAddress), linkTimeout
 	if !local.checkUsable() {
-		return newNoAnswerError(local).Message
+		return errors.New(newNoAnswerError(local).Message)
 	}
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = min(timeout, time.Until(deadline)/2)
@@ -111,14 +112,14 @@ func (g *Group) requestLink(ctx context.Context, record *api.Record, path, marke
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	defer progress.Sustain(ctx)()
-	request := &api.LinkRecordRequest{Group: g.name, GroupId: g.id, Offset: record.Offset, Digest: record.Digest, Path: path, Marker: marker}
+	request := &api.LinkRecordRequest{Group: g.name, GroupId: g.id, Offset: record.Offset, Digest: record.Digest, MarkerPath: markerPath}
 	if err := runAttempt(ctx, g.newReplicaRouter(false), local, func(ctx context.Context, target *node) error {
 		_, err := invoke(ctx, target, readConnection, api.NewLogClient, api.LogClient.LinkRecord, request)
 		return err
 	}); err != nil {
-		return api.AsError(err).Code.Label() + ": " + api.AsError(err).Message
+		return errors.New(api.AsError(err).Code.Label() + ": " + api.AsError(err).Message)
 	}
-	return ""
+	return renameExclusively(markerPath+api.LinkSuffix, path)
 }
 
 // checkExistingFile also syncs the file, which an interrupted call may have left.

@@ -10,7 +10,8 @@ and a link that races with a truncation can get a file that is being shortened o
 
 The client creates a marker `.partial-RANDOM` beside the target and makes one `LinkRecord` call to the local node. The node waits until its
 replica has applied the offset, pins the payload, opens the directory through `os.Root`, checks the marker, makes the file read-only, links
-it, and syncs the file and the directory. After any failure the client downloads into the marker and links that to the target.
+it to the marker's name plus `.link`, and syncs the file. The client renames that to the target and syncs the directory. After any failure
+the client downloads into the marker and links that to the target.
 
 | Question | Chosen | Rejected |
 |---|---|---|
@@ -23,9 +24,25 @@ it, and syncs the file and the directory. After any failure the client downloads
 
 A consumer shares the inode, so it can also remove the read permission. That now counts as damage, and the repair replaces the file.
 
+## A late link
+
+At first the node linked to the target itself. A node that was paused between its last check of the context and `link(2)` could then create
+the target after the client had timed out, copied the record and moved the copy away, so a consumer could ingest the record twice.
+
+| Option | Result |
+|---|---|
+| Another check before `link(2)` | The pause can follow any check. |
+| A private directory as the marker, whose removal makes a late link fail | The node needs write access to a directory that another user has just created. |
+| The client links the temporary name to the target | `protected_hardlinks` refuses another user's read-only file. Used outside Linux, which has no such rule. |
+| **The client renames the temporary name with `RENAME_NOREPLACE`** | It needs only write access to the directory. The directory's sync moves from the node to the client. |
+
+A late temporary link would hold its space forever. The client removes the marker and then the link, and the node checks the marker again
+after `link(2)`, so one of them removes it in every order. The test blocks the node's `open(2)` of the side file with a lease.
+
 ## Measured
 
-`read --output-dir` of 32 files of 16 MiB from 3 local nodes, one run each on a busy machine, so only counts and CPU times are given:
+`read --output-dir` of 32 files of 16 MiB from 3 local nodes, one run each on a busy machine, so only counts and CPU times are given.
+The node still linked to the target itself:
 
 | | Read from the device | CPU of the nodes | CPU of the client |
 |---|---|---|---|
@@ -37,9 +54,6 @@ End-to-end goodput with a consumer on every node has not been measured.
 
 ## What remains
 
-- A node that is paused between its last check of the context and `link(2)` can create the link after the client has given up, copied the
-  record and moved the copy away. The late file has the right bytes. A private directory as the marker would prevent this, but the
-  client would need a rename that does not replace, and the node write access to that directory.
 - A consumer that restores the write permission and removes its link has erased both signs of the export. The next link is then unverified,
   and only a read or the scrub finds an alteration.
 - A copy is downloaded from the leader, even if the local replica has the record.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -47,10 +48,20 @@ func startLinkCluster(t *testing.T, config devcluster.Config) *linkCluster {
 	return c
 }
 
-func openLinkGroup(t *testing.T, addresses []string, localAddress string) *client.Group {
-	group, err := devtest.NewClient(t, client.Config{Addresses: addresses, LocalAddress: localAddress}).OpenGroup(t.Context(), "g")
+func openLinkGroup(t *testing.T, addresses []string, localAddress string, options ...grpc.DialOption) *client.Group {
+	group, err := devtest.NewClient(t, client.Config{Addresses: addresses, LocalAddress: localAddress, DialOptions: options}).OpenGroup(t.Context(), "g")
 	require.NoError(t, err)
 	return group
+}
+
+// interceptLink calls handle instead of sending a LinkRecord request.
+func interceptLink(handle func(*api.LinkRecordRequest) error) grpc.DialOption {
+	return grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if linkRequest, isLink := request.(*api.LinkRecordRequest); isLink {
+			return handle(linkRequest)
+		}
+		return invoke(ctx, method, request, response, conn, options...)
+	})
 }
 
 func appendLinkRecord(t *testing.T, group *client.Group, data string) *api.Record {
@@ -188,27 +199,45 @@ func TestLinkNeitherEscapesNorReplaces(t *testing.T) {
 		require.NoError(t, os.Symlink(target, filepath.Join(export, name)))
 	}
 	stub := api.NewLogClient(devtest.Dial(t, c.Nodes[0].Address))
-	requestLink := func(path, marker string, digest []byte) api.Code {
-		_, err := stub.LinkRecord(t.Context(), &api.LinkRecordRequest{Group: "g", Digest: digest, Path: path, Marker: marker})
+	requestLink := func(markerPath string, digest []byte) api.Code {
+		_, err := stub.LinkRecord(t.Context(), &api.LinkRecordRequest{Group: "g", Digest: digest, MarkerPath: markerPath})
 		return api.GetCode(err)
 	}
-	for _, path := range []string{"", "a", outside + "/a", export + "2/a", export + "/../a", export + "/absolute/a", export + "/relative/a", export + "/other/a", export + "/missing/a"} {
-		require.Equal(t, api.Code_CODE_INVALID_ARGUMENT, requestLink(path, marker, record.Digest), path)
+	for _, directory := range []string{"", outside + "/", export + "2/", export + "/../", export + "/absolute/", export + "/relative/", export + "/other/", export + "/missing/"} {
+		require.Equal(t, api.Code_CODE_INVALID_ARGUMENT, requestLink(directory+marker, record.Digest), directory)
 	}
-	for _, invalidMarker := range []string{"", ".", "other", marker + "y", marker + "/../other"} {
-		require.Equal(t, api.Code_CODE_INVALID_ARGUMENT, requestLink(export+"/a", invalidMarker, record.Digest), invalidMarker)
+	require.Equal(t, api.Code_CODE_INVALID_ARGUMENT, requestLink("", record.Digest))
+	for _, invalidMarker := range []string{"", ".", "..", "other", marker + "y", marker + "/../other"} {
+		require.Equal(t, api.Code_CODE_INVALID_ARGUMENT, requestLink(export+"/"+invalidMarker, record.Digest), invalidMarker)
 	}
-	require.Equal(t, api.Code_CODE_DIGEST_MISMATCH, requestLink(export+"/a", marker, nil))
+	markerPath := export + "/" + marker
+	require.Equal(t, api.Code_CODE_DIGEST_MISMATCH, requestLink(markerPath, nil))
+	for _, name := range []string{"other", "dangling"} {
+		require.NoError(t, os.Rename(export+"/"+name, markerPath+api.LinkSuffix))
+		require.Equal(t, api.Code_CODE_CONFLICT, requestLink(markerPath, record.Digest), name)
+		require.NoError(t, os.Rename(markerPath+api.LinkSuffix, export+"/"+name))
+	}
 	for _, name := range []string{"other", "dangling", "..", "."} {
-		require.Equal(t, api.Code_CODE_CONFLICT, requestLink(export+"/"+name, marker, record.Digest), name)
 		_, err := c.groups[0].LinkRecord(t.Context(), record, export+"/"+name)
 		require.Equal(t, api.Code_CODE_CONFLICT, api.GetCode(err), name)
 	}
-	require.True(t, other == clitest.ReadFile(t, export+"/other"))
+	// This path is created after the client has checked that it is missing.
+	group := openLinkGroup(t, c.Addresses(), c.Nodes[0].Address, interceptLink(func(request *api.LinkRecordRequest) error {
+		clitest.WriteFile(t, export, "concurrent", other)
+		_, err := stub.LinkRecord(t.Context(), request)
+		assert.NoError(t, err)
+		return err
+	}))
+	_, err := group.LinkRecord(t.Context(), record, export+"/concurrent")
+	require.Equal(t, api.Code_CODE_CONFLICT, api.GetCode(err))
+	require.True(t, other == clitest.ReadFile(t, export+"/other") && other == clitest.ReadFile(t, export+"/concurrent"))
 	for _, directory := range []string{export, export + "2", outside} {
 		require.NoFileExists(t, directory+"/a")
+		links, _ := filepath.Glob(directory + "/*" + api.LinkSuffix)
+		require.Empty(t, links)
 	}
-	require.Zero(t, requestLink(export+"/a", marker, record.Digest))
+	require.Zero(t, requestLink(markerPath, record.Digest))
+	require.True(t, isSameFile(markerPath+api.LinkSuffix, c.listSideFiles(0)[0]))
 
 	for _, directory := range []string{outside, outside + "/data", outside + "/data/side", export + "/absolute"} {
 		c.shell.RequireFailure("overlaps --dir", "serve", "--dir", outside+"/data", "--listen", "127.0.0.1:0", "--export-dir", directory)

@@ -129,7 +129,7 @@ func TestSecuredCluster(t *testing.T) {
 		log := api.NewLogClient(reader.dial(otherLeader))
 		_, err := log.LinkRecord(t.Context(), &api.LinkRecordRequest{Group: "other"})
 		requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
-		request := &api.LinkRecordRequest{Group: "team.a", GroupId: otherID, Path: filepath.Join(exportDirectory, "a"), Marker: api.LinkMarkerPrefix + "x"}
+		request := &api.LinkRecordRequest{Group: "team.a", GroupId: otherID, MarkerPath: filepath.Join(exportDirectory, api.LinkMarkerPrefix+"x")}
 		_, err = log.LinkRecord(t.Context(), request)
 		requireCode(t, api.Code_CODE_GROUP_NOT_FOUND, err)
 	})

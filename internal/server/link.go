@@ -52,12 +52,9 @@ func (l *logService) LinkRecord(ctx context.Context, request *api.LinkRecordRequ
 	if l.exportDirectory == "" {
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "node %s has no --export-dir", l.address)
 	}
-	directoryPath, name := filepath.Split(request.Path)
-	if len(request.Path) > unix.PathMax || !containsPath(l.exportDirectory, directoryPath) {
-		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "path %.300q is not below the --export-dir of node %s", request.Path, l.address)
-	}
-	if !strings.HasPrefix(request.Marker, api.LinkMarkerPrefix) || strings.Contains(request.Marker, "/") {
-		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "marker is %.100q, expected a file name that starts with %s", request.Marker, api.LinkMarkerPrefix)
+	directoryPath, marker := filepath.Split(request.MarkerPath)
+	if len(request.MarkerPath) > unix.PathMax || !containsPath(l.exportDirectory, directoryPath) || !strings.HasPrefix(marker, api.LinkMarkerPrefix) {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "marker_path %.300q is not below the --export-dir of node %s, or not named %s*", request.MarkerPath, l.address, api.LinkMarkerPrefix)
 	}
 	var payload *sidestore.Payload
 	if err := getActiveCall(ctx).buildResponse(ctx, func(charge *memory.Charge) (err error) {
@@ -71,22 +68,26 @@ func (l *logService) LinkRecord(ctx context.Context, request *api.LinkRecordRequ
 		return nil, api.Refusedf(api.Code_CODE_OVERLOADED, "node %s is creating %d other links: %v", l.address, maxLinkCount, err)
 	}
 	defer l.linkSlots.Release(1)
-	directory, err := l.openLinkDirectory(directoryPath, request.Marker)
+	directory, err := l.openLinkDirectory(directoryPath, marker)
 	if err != nil {
-		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "node %s finds no marker beside path %.300q below its --export-dir; is it on another machine?", l.address, request.Path)
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "node %s finds no marker_path %.300q below its --export-dir; is it on another machine?", l.address, request.MarkerPath)
 	}
 	defer directory.Close()
-	switch err := payload.Export(ctx, directory, name); {
+	err = payload.Export(ctx, directory, marker+api.LinkSuffix)
+	if checkMarker(directory, marker) != nil { // The caller has returned, and cannot remove a late link.
+		_, err = unix.Unlinkat(int(directory.Fd()), marker+api.LinkSuffix, 0), errors.New("the marker was removed")
+	}
+	switch {
 	case err == nil:
 		return &api.LinkRecordResponse{}, nil
 	case errors.Is(err, sidestore.ErrDamaged):
 		return nil, api.Refusedf(api.Code_CODE_DAMAGED, "the copy of offset %d on %s is damaged and awaits repair", request.Offset, l.address)
 	case errors.Is(err, fs.ErrExist):
-		return nil, api.Refusedf(api.Code_CODE_CONFLICT, "path %.300q exists", request.Path)
+		return nil, api.Refusedf(api.Code_CODE_CONFLICT, "path %.300q exists", request.MarkerPath+api.LinkSuffix)
 	case errors.Is(err, unix.EXDEV):
-		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "path %.300q is on another volume than the side files of node %s", request.Path, l.address)
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "directory %.300q is on another volume than the side files of node %s", directoryPath, l.address)
 	default:
-		return nil, api.Unknownf(api.Code_CODE_UNAVAILABLE, "link path %.300q on node %s: %v", request.Path, l.address, err)
+		return nil, api.Unknownf(api.Code_CODE_UNAVAILABLE, "link into directory %.300q on node %s: %v", directoryPath, l.address, err)
 	}
 }
 
@@ -102,8 +103,12 @@ func (l *logService) openLinkDirectory(path, marker string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := unix.Fstatat(int(directory.Fd()), marker, &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+	if err := checkMarker(directory, marker); err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
 	return directory, nil
+}
+
+func checkMarker(directory *os.File, marker string) error {
+	return unix.Fstatat(int(directory.Fd()), marker, &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW)
 }

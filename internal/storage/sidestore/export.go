@@ -11,7 +11,7 @@ import (
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
-// Export durably creates name in directory as a hard link to the payload's file. It never replaces a file.
+// Export creates name in directory as a hard link to the payload's file. It replaces no file, and does not sync directory.
 //
 // The file becomes read-only, so disk.GetUnsharedSize fails for it from then on: it is not recycled or shortened
 // even under a consumer that has opened and removed its link. The pin prevents both until then (I2).
@@ -47,7 +47,7 @@ func (p *Payload) Export(ctx context.Context, directory *os.File, name string) e
 	if err = cmp.Or(err, linkErr); err != nil {
 		return err
 	}
-	return cmp.Or(file.Sync(), directory.Sync()) // The file's inode holds the mode and the link count.
+	return file.Sync() // The file's inode holds the mode and the link count.
 }
 
 // useName runs use, which reads the named file, while no rename or repair can change that name.

@@ -33,3 +33,8 @@ func getInode(info os.FileInfo) uint64 {
 	}
 	return 0
 }
+
+// renameExclusively fails if newPath exists. With protected_hardlinks, link(2) would refuse another user's read-only file.
+func renameExclusively(oldPath, newPath string) error {
+	return os.NewSyscallError("renameat2", unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE))
+}
