@@ -69,9 +69,24 @@ timeout only then, and a meta replica answers one at a time, releasing the lock 
 
 A group takes 0.63 KiB on a meta follower and 1.35 KiB on the leader, and a replica 4.9 KiB (heap profiles at 400,000 groups). The default budget counts four groups as a replica.
 
+## Results
+
+12 nodes on one 32-core machine. The five meta voters have 4,400 MiB and 4 cores, the others 2,400 MiB and 2.
+
+| | Before, 400,000 groups (an earlier run) | 400,000, busy machine | 1,000,000, quiet machine |
+|---|---|---|---|
+| Restart of all nodes, until healthy | 48 s | 13, 15, 19, 21 s | **Not within 50 s, in 3 of 3 runs** |
+| Meta failover | 22 s | 3.3, 3.5 s | Not reached |
+| `status` | | 0.2, 0.3 s | Not reached |
+| One client opens all groups | | 4.6, 5.1 s | Not reached |
+
+Creating the 1,000,000 groups took 97 s. After the restart the first status came after 32 to 44 s, and no node was live by the end.
+The nodes used 24 to 27 cores throughout, and all were near or above their memory budgets. The guess is that the collector and the elections
+of 250,000 replicas per node starve the reports. No profile was taken, and it is not known whether the cluster recovers later. 600,000 was not measured.
+
 ## Not done
 
 - A rebuild's sweeps visit all groups of the node, in a quarter of the leader's time. Cohorts of waiting groups would end that.
 - A node lists all its replicas to find the changed ones, and a lost store's directory makes each of its node's reports visit all groups.
 - The first listing after a creation sorts all names under the lock.
-- Most of a restart is now the nodes' own recovery and elections, among which the meta group has no priority.
+- At 400,000 groups, most of a restart is the nodes' own recovery and elections, among which the meta group has no priority.
