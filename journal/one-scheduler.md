@@ -165,6 +165,8 @@ The bound now doubles until it reaches half of the value at which the decreases 
 
 ## The resulting rules
 
+For the disk, [time division](time-division.md) has since replaced the target, the bound and the duty cycle below.
+
 | Part | Rule |
 |---|---|
 | Order | Classes share bytes by weight: what a quorum waits for 1,024; maintenance, appends of up to 1 MiB and clients' reads 64 each; catch-up 16; imports 8; verification 1. The groups of a class share equally. |

@@ -1,6 +1,6 @@
 # Time division of the disk
 
-Commit 5f86055a has this design, and d9c84333 removes it: see [the result](#result-removed-again).
+Commit 5f86055a added this design, d9c84333 [removed it](#result-removed-again), and it [returned](#windows-of-60-s) after a measurement with longer windows.
 
 ## Problem
 
@@ -120,11 +120,25 @@ No run had an election, a failed request or a failed check. The same I/O without
 | CPU-seconds of the VM for one run of three loads | | 717 to 720 | 643 to 679 |
 
 The main job's medians are equal, the full load's is lower, the batch flood leaves the latency bound, and the source is 417 lines longer. So the code was removed,
-with package `commit` and the stepwise shortening, and everything above describes the removed code.
+with package `commit` and the stepwise shortening.
 
 **This does not refute the design.** The problem is the controller's collapse in windows of 60 s, and these windows are too short to show it: the parent already
-has 85% of the roofline in them. No window of 60 s was measured with either commit. That is the next step. Three more follow from the numbers:
+has 85% of the roofline in them. No window of 60 s had been measured with either commit. Three further steps follow from the numbers:
 
 - With a fixed bound of 2 MiB, a pause of 40 ms and no rate limit, the full load had 538@42 and 615@44. The rate limit probably costs that difference, and it is most of the new code.
 - A commit's bulk writes may take 8 ms, which is too long for batch floods on a shared disk.
 - Much of the time went into the controller for the model's scenarios, before the plain mechanism had been timed against its parent. The reverse order would have been better.
+
+## Windows of 60 s
+
+The main job on an otherwise idle VM, three rounds in this order. MiB/s@p99 in ms, and the share of the same run's disk probe.
+
+| Code | Runs | Of the probe, % | Median write, ms | Cores per node | Idle median, ms |
+|---|---|---|---|---|---|
+| a8ff57eb | 431@34, 483@22, 426@34 | 35, 43, 38 | 7.4, 7.3, 6.9 | 2.4 to 2.8 | 2.9, 2.6, 2.2 |
+| ccbb4e01 with time division | 644@25, 564@24, 582@26 | 49, 49, 52 | 11.4, 11.4, 11.1 | 1.6 to 1.7 | 2.6, 2.3, 2.2 |
+| ccbb4e01 | 464@40, 531@24, 433@37 | 45, 47, 39 | 9.5, 9.7, 8.9 | 1.7 to 1.8 | 2.6, 2.4, 2.3 |
+
+By itself the division gains 25% at the median, and lowers the worst p99 from 40 to 26 ms. Its worst run beats the best of both others, so it is back.
+Two of its runs are inside the latency bound, and one of each of the others. Without it, one run's last replicas lagged by 12 s at the p99; with it, by 12 ms at most.
+The windows of 20 s had hidden all of this.

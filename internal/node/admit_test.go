@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,34 +13,42 @@ import (
 	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
-// This test fails if the WAL or the leader's commits are disconnected from the scheduler.
+// This test fails if the log's commits or the leader's writes are disconnected from the scheduler.
 func TestLateSmallWritesLowerTheBoundsOfLeaderAndFollowers(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()
-		queues := []*scheduler.Queue{c.nodes[0].appendQueue}
-		for _, n := range c.nodes {
-			queues = append(queues, n.files.GetQueue())
-		}
+		appends := c.nodes[0].appendQueue
+		// With isLimited, each disk has more bulk requests than its bound, and each takes as long as a sync.
 		runLoad := func(syncDelay, duration time.Duration, isLimited bool) (limits []int64) {
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			var writers sync.WaitGroup
+			defer writers.Wait()
+			defer cancel()
+			for index := 0; isLimited && index < 20*len(c.nodes); index++ {
+				writers.Go(func() {
+					request := scheduler.Request{Class: scheduler.ClassCatchUp, CostBytes: 1 << 20}
+					for c.nodes[index%len(c.nodes)].files.GetQueue().Run(ctx, request, func() error { time.Sleep(syncDelay * 9 / 10); return nil }) == nil {
+					}
+				})
+			}
 			for _, n := range c.nodes {
 				n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationSync}, PathPattern: "*.log", Delay: syncDelay}}})
 			}
 			for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(10 * time.Millisecond) {
-				for _, queue := range queues {
-					queue.GetLimit(time.Now())
-					queue.RecordUse(time.Now(), isLimited)
-				}
+				appends.GetLimit(time.Now())
+				appends.RecordUse(time.Now(), isLimited)
 				g.appendRecords([]byte("small"))
 			}
-			for _, queue := range queues {
-				limits = append(limits, queue.GetStats().LimitBytes)
+			limits = append(limits, appends.GetStats().LimitBytes)
+			for _, n := range c.nodes {
+				limits = append(limits, n.files.GetQueue().GetStats().LimitBytes)
 			}
 			return limits
 		}
 		runLoad(time.Millisecond, 4*time.Second, false)
 		for index, limitBytes := range runLoad(100*time.Millisecond, 2*time.Second, true) {
-			require.Less(t, limitBytes, int64(1<<20), "queue %d under slow syncs", index)
+			require.LessOrEqual(t, limitBytes, int64(1<<20), "queue %d under slow syncs", index)
 		}
 		for index, limitBytes := range runLoad(time.Millisecond, 8*time.Second, true) {
 			require.Greater(t, limitBytes, int64(2<<20), "queue %d after the slow syncs", index)

@@ -32,9 +32,6 @@ type baseline struct {
 	nextUpdateTime           time.Time
 	// hadTraffic says that bulk traffic was granted during the current probe.
 	hadTraffic bool
-	// hadStall says that a stalled bulk operation outlasted the drain. A spent throughput quota
-	// does that, so the probe and the highest earlier one may show the delay of bulk traffic.
-	hadStall bool
 }
 
 // update adds the result of each probe, once its slow samples have ended too.
@@ -43,9 +40,7 @@ func (b *baseline) update(now time.Time, target time.Duration, writes, delays *s
 		return
 	}
 	writeSamples, delaySamples := writes.probed.readSince(&b.writeCursor), delays.probed.readSince(&b.delayCursor)
-	if b.hadStall {
-		b.tails, b.means = removeHighest(b.tails), removeHighest(b.means)
-	} else if !b.hadTraffic && writeSamples.totalCount+delaySamples.totalCount > 0 {
+	if !b.hadTraffic && writeSamples.totalCount+delaySamples.totalCount > 0 {
 		first, mean := max(len(b.tails)+1-probeCount, 0), delaySamples.getRootMeanSquare()
 		if delaySamples.totalCount == 0 {
 			mean = b.mean // The pings of an idle link can miss every probe.
@@ -57,23 +52,10 @@ func (b *baseline) update(now time.Time, target time.Duration, writes, delays *s
 		b.tails, b.means = b.tails[first:], b.means[first:]
 	}
 	b.tail, b.mean = getSecondHighest(b.tails), getSecondHighest(b.means)
-	b.hadTraffic, b.hadStall, b.nextUpdateTime = false, false, now.Add(probePeriod-getProbePhase(now.Add(-probePeriod/4)))
-}
-
-// spansDrain reports whether the time from startTime to endTime includes the end of a probe's drain.
-func spansDrain(startTime, endTime time.Time) bool {
-	return getProbePhase(endTime.Add(-probeDuration/4)) < endTime.Sub(startTime)
+	b.hadTraffic, b.nextUpdateTime = false, now.Add(probePeriod-getProbePhase(now.Add(-probePeriod/4)))
 }
 
 // getSecondHighest returns 0 for fewer than two values.
 func getSecondHighest(values []time.Duration) time.Duration {
 	return slices.Sorted(slices.Values(append([]time.Duration{0, 0}, values...)))[len(values)]
-}
-
-func removeHighest(values []time.Duration) []time.Duration {
-	if len(values) == 0 {
-		return nil
-	}
-	index := slices.Index(values, slices.Max(values))
-	return slices.Delete(values, index, index+1)
 }

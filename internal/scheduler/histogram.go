@@ -60,10 +60,12 @@ func (h *histogram) getShareAbove(latency time.Duration) (share float64) {
 	return share
 }
 
-func (h *histogram) getP99() time.Duration {
+func (h *histogram) getP99() time.Duration { return h.getQuantile(0.99) }
+
+func (h *histogram) getQuantile(quantile float64) time.Duration {
 	count := 0.0
 	for bucket := bucketCount - 1; bucket >= 0; bucket-- {
-		if count += float64(h.counts[bucket]); count > h.totalCount/100 {
+		if count += float64(h.counts[bucket]); count > h.totalCount*(1-quantile) {
 			return getBucketLatency(bucket)
 		}
 	}

@@ -16,8 +16,6 @@ const (
 	quotaPeriod = 100 * ms
 )
 
-var testDisk = Resource{Name: "disk", MinBytes: 8 << 10, InitialBytes: 2 * mebibyte, MaxBytes: 16 * mebibyte, IsDisk: true}
-
 // modelDevice serves one FIFO queue at a fixed bandwidth. If it has a quota, a
 // write that exceeds the budget of a quotaPeriod stops all writes until the next one.
 type modelDevice struct {
@@ -46,7 +44,8 @@ func (d *modelDevice) writeBytes(sizeBytes int64) {
 
 // model runs nodes with unlimited bulk traffic and open-loop small writes on one device, under virtual time.
 type model struct {
-	device    *modelDevice
+	device *modelDevice
+	// resource is that of a commit path, or zero for a Disk.
 	resource  Resource
 	nodeCount int
 	target    time.Duration
@@ -54,6 +53,14 @@ type model struct {
 	writers []Request
 	// getSyncDelay returns the device's latency without queueing, at a time since the start.
 	getSyncDelay func(elapsed time.Duration) time.Duration
+	// stallBytes, if set, is what another program writes at once, at random times with a mean distance of 0.7 s.
+	stallBytes int64
+	// hasGaps says that no bulk request arrives in the last 250 ms of every 730 ms.
+	hasGaps bool
+	// extraPassCount is the number of round trips to the device, beyond the first, that a commit takes. A tenth take half as many more.
+	extraPassCount int
+	// overlapsSyncs says that no write waits for the sync delay of an earlier commit.
+	overlapsSyncs bool
 	// getOtherDelay returns the part of a small write's latency that is outside the device.
 	getOtherDelay func(elapsed time.Duration) time.Duration
 	// isFollower says that the nodes lead no group, and hasOnlyImports that no sync has a small write.
@@ -69,7 +76,7 @@ type modelResult struct {
 
 func newDiskModel(nodeCount int, mibPerSecond float64) model {
 	return model{
-		device: &modelDevice{mibPerSecond: mibPerSecond}, resource: testDisk, nodeCount: nodeCount,
+		device: &modelDevice{mibPerSecond: mibPerSecond}, nodeCount: nodeCount,
 		writers:       slices.Repeat([]Request{{Class: ClassImport, CostBytes: mebibyte}}, 18),
 		getSyncDelay:  func(time.Duration) time.Duration { return ms / 2 },
 		getOtherDelay: func(time.Duration) time.Duration { return 0 },
@@ -93,8 +100,13 @@ func (m model) run(t *testing.T) modelResult {
 			}
 		}
 		var goroutines sync.WaitGroup
+		goroutines.Go(func() {
+			for random := rand.New(rand.NewPCG(3, 0)); m.stallBytes > 0 && ctx.Err() == nil; m.device.writeBytes(m.stallBytes) {
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(700*ms)))
+			}
+		})
 		for node := range m.nodeCount {
-			queue := New(m.target).NewQueue(m.resource)
+			queue, storeSmall := m.newNode(startTime, rand.New(rand.NewPCG(2, uint64(node))))
 			for _, request := range m.writers {
 				goroutines.Go(func() {
 					// Nodes start one after another, on a device that is already busy.
@@ -106,13 +118,16 @@ func (m model) run(t *testing.T) modelResult {
 							result.groupMiB[request.GroupID] += sizeMiB
 							result.mibPerSecond += sizeMiB / halfDuration.Seconds()
 						})
+						if remaining := 730*ms - time.Since(startTime)%(730*ms); m.hasGaps && remaining < 250*ms {
+							time.Sleep(remaining)
+						}
 					}
 				})
 			}
 			goroutines.Go(func() {
 				for random := rand.New(rand.NewPCG(1, uint64(node))); ctx.Err() == nil; time.Sleep(time.Duration(random.Int64N(int64(10 * ms)))) {
 					goroutines.Go(func() {
-						latency := m.writeSmall(queue, time.Since(startTime))
+						latency := m.writeSmall(queue, storeSmall, time.Since(startTime))
 						recordMeasurement(func() { latencies = append(latencies, latency) })
 					})
 				}
@@ -133,12 +148,57 @@ func (m model) writeBulk(sizeBytes int64) {
 	}
 }
 
-func (m model) writeSmall(queue *Queue, elapsed time.Duration) time.Duration {
+// newNode returns a node's queue, and the function that makes a small write durable. On a disk, that is a group commit.
+func (m model) newNode(startTime time.Time, random *rand.Rand) (queue *Queue, storeSmall func()) {
+	syncLog := func() {
+		delay := m.getSyncDelay(time.Since(startTime))
+		if m.overlapsSyncs {
+			delay = ms / 2
+		}
+		m.device.writeBytes(4 << 10)
+		time.Sleep(delay)
+		if m.extraPassCount == 0 {
+			return // A commit path calls syncLog concurrently, so it must not use random.
+		}
+		for range m.extraPassCount * (2 + random.IntN(10)/9) / 2 {
+			time.Sleep(time.Duration(random.Int64N(int64(ms / 4))))
+			m.device.writeBytes(16 << 10)
+		}
+	}
+	if m.resource.IsCommitPath {
+		return New(m.target).NewQueue(m.resource), syncLog
+	}
+	disk, committer := New(m.target).NewDisk(), make(chan struct{}, 1)
+	waiting := make(chan chan struct{}, 1000)
+	return disk.Queue, func() {
+		durable := make(chan struct{})
+		waiting <- durable
+		select {
+		case <-durable:
+			return
+		case committer <- struct{}{}:
+			defer func() { <-committer }()
+		}
+		select {
+		case <-durable:
+		default:
+			disk.WaitForTick()
+			writeCount := len(waiting)
+			disk.BeginCommit()
+			syncLog()
+			disk.EndCommit()
+			for range writeCount {
+				close(<-waiting)
+			}
+		}
+	}
+}
+
+func (m model) writeSmall(queue *Queue, storeSmall func(), elapsed time.Duration) time.Duration {
 	startTime := time.Now()
-	m.device.writeBytes(4 << 10)
-	time.Sleep(m.getSyncDelay(elapsed))
-	if !m.resource.IsCommitPath {
-		queue.RecordDelay(startTime, time.Now())
+	storeSmall()
+	if m.overlapsSyncs {
+		time.Sleep(m.getSyncDelay(elapsed) - ms/2)
 	}
 	time.Sleep(m.getOtherDelay(elapsed))
 	if m.isFollower {

@@ -23,6 +23,8 @@ type Request struct {
 	CostBytes int64
 	// MaxHoldTime, if set, releases the permit that long after its grant, for a holder that may stall.
 	MaxHoldTime time.Duration
+	// IsCommit says that a commit writes the bytes, so a Disk neither drains them nor delays the commit for them.
+	IsCommit bool
 	// OnGrant, if set, is called on a new goroutine if the permit is granted after Submit has returned.
 	OnGrant func()
 }
@@ -34,9 +36,11 @@ type Request struct {
 // One permit at a time may be partial: it holds fewer bytes than it costs, for
 // proportionally longer than its operation takes. So no request is too large, and
 // the mean bytes in flight follow a bound that is no multiple of the requests' size.
-// Below one request that is a duty cycle, which a shared disk or a throughput quota needs.
+// Below one request that is a duty cycle.
 type Queue struct {
 	*Controller
+	// disk, if set, admits the requests instead of the Controller.
+	disk *Disk
 
 	mutex   sync.Mutex
 	classes [ClassCount]classQueue
@@ -44,7 +48,8 @@ type Queue struct {
 	virtualTime      float64
 	heldBytes        int64
 	hasPartialPermit bool
-	isPaused         bool
+	// pauseTimer is nil until the first pause.
+	pauseTimer *time.Timer
 }
 
 type classQueue struct {
@@ -153,39 +158,46 @@ func (q *Queue) GetStats() Stats {
 }
 
 func (q *Queue) dispatchLocked(now time.Time) {
-	// Small writes wait for these requests, so no pause protects them. One at a time passes the bound.
-	if quorum := &q.classes[ClassQuorum]; len(quorum.waiting) > 0 && quorum.runningCount == 0 && !q.resource.isFixed() && (q.isPaused || q.hasPartialPermit) {
-		permit := quorum.removeWaiting(0)
-		q.grantLocked(now, permit, permit.request.CostBytes)
-	}
-	for !q.isPaused {
-		class := q.selectClassLocked()
-		if class == nil {
-			return
+	for class := q.selectClassLocked(); class != nil; class = q.selectClassLocked() {
+		index, heldBytes, pause := q.selectRequestLocked(now, class)
+		if heldBytes > 0 {
+			q.grantLocked(now, class.removeWaiting(index), heldBytes)
+			continue
 		}
-		limitBytes, pause := q.GetLimit(now)
-		if pause > 0 {
-			q.isPaused = true
-			q.dispatchAfter(pause, func() { q.isPaused = false })
-			q.dispatchLocked(now)
-			return
+		if pause > 0 && q.pauseTimer == nil {
+			q.pauseTimer = q.dispatchAfter(pause, func() {})
+		} else if pause > 0 {
+			q.pauseTimer.Reset(pause)
 		}
-		index := slices.IndexFunc(class.waiting, func(p *Permit) bool { return !q.resource.IsCommitPath || 2*p.group.heldBytes < limitBytes })
-		var heldBytes int64
-		if index >= 0 {
-			heldBytes = q.computeHeldBytesLocked(class.waiting[index].request.CostBytes, limitBytes)
+		// Small writes wait for these requests, so no pause protects them. One at a time passes the bound.
+		if quorum := &q.classes[ClassQuorum]; len(quorum.waiting) > 0 && quorum.runningCount == 0 && (pause > 0 || q.hasPartialPermit) {
+			permit := quorum.removeWaiting(0)
+			q.grantLocked(now, permit, permit.request.CostBytes)
 		}
-		q.RecordUse(now, heldBytes == 0)
-		if heldBytes == 0 {
-			return
-		}
-		q.grantLocked(now, class.removeWaiting(index), heldBytes)
+		return
 	}
 }
 
+// selectRequestLocked returns the next request of class and the part of the bound that it gets now, or 0. A pause needs a timer.
+func (q *Queue) selectRequestLocked(now time.Time, class *classQueue) (index int, heldBytes int64, pause time.Duration) {
+	if q.disk != nil {
+		heldBytes, pause = q.disk.admitLocked(now, class.waiting[0].request)
+		return 0, heldBytes, pause
+	}
+	limitBytes, pause := q.GetLimit(now)
+	if pause > 0 {
+		return 0, 0, pause
+	}
+	if index = slices.IndexFunc(class.waiting, func(p *Permit) bool { return !q.resource.IsCommitPath || 2*p.group.heldBytes < limitBytes }); index >= 0 {
+		heldBytes = q.computeHeldBytesLocked(class.waiting[index].request.CostBytes, limitBytes)
+	}
+	q.RecordUse(now, heldBytes == 0)
+	return index, heldBytes, 0
+}
+
 // dispatchAfter runs update with q.mutex held after delay, and grants what that permits.
-func (q *Queue) dispatchAfter(delay time.Duration, update func()) {
-	time.AfterFunc(delay, func() {
+func (q *Queue) dispatchAfter(delay time.Duration, update func()) *time.Timer {
+	return time.AfterFunc(delay, func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
 		update()
@@ -301,13 +313,11 @@ func (p *Permit) Release() {
 func (p *Permit) finishLocked(now time.Time, class *classQueue) {
 	q, costBytes, duration := p.queue, float64(p.request.CostBytes), now.Sub(p.startTime)
 	if class.meanDuration > 0 {
-		// Behind a long queue all operations are slow, so on a disk any that takes as long as a drain has stalled.
-		isStalled := duration > 4*class.meanDuration || q.resource.IsDisk && duration > probeDuration/4
-		if isStalled && spansDrain(p.startTime, now) {
-			q.recordStalledProbe()
-		}
 		// A stall of the resource is not the operation's cost.
 		duration = min(duration, 2*class.meanDuration)
+	}
+	if q.disk != nil {
+		q.disk.recordReleaseLocked(now, p)
 	}
 	class.runningCount--
 	class.meanDuration += (duration - class.meanDuration) / 4

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var testResource = Resource{MinBytes: 8 << 10, InitialBytes: 2 * mebibyte, MaxBytes: 16 * mebibyte}
+
 func isGranted(p *Permit) bool {
 	select {
 	case <-p.Granted():
@@ -73,8 +75,8 @@ func TestGroupThatDoesNotCommitLeavesHalfOfTheCommitPath(t *testing.T) {
 
 func TestFewTinyRequestsPassARunningLargeOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := New(0).NewQueue(testDisk)
-		queue.Submit(Request{Class: ClassImport, CostBytes: testDisk.InitialBytes})
+		queue := New(0).NewQueue(testResource)
+		queue.Submit(Request{Class: ClassImport, CostBytes: testResource.InitialBytes})
 		grantedCount := 0
 		for isGranted(queue.Submit(Request{Class: ClassCatchUp, CostBytes: 4 << 10})) {
 			grantedCount++
@@ -97,7 +99,7 @@ func TestQuorumNeitherCausesNorAwaitsIdleTime(t *testing.T) {
 
 func TestCancelledAndFinishedRequestsLeaveNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue, random := New(0).NewQueue(testDisk), rand.New(rand.NewPCG(1, 1))
+		queue, random := New(0).NewQueue(testResource), rand.New(rand.NewPCG(1, 1))
 		queue.Scheduler.RecordActivity(time.Now())
 		var requests sync.WaitGroup
 		for range 2000 {

@@ -55,6 +55,10 @@ func New(latencyTarget time.Duration) *Scheduler {
 // GetTarget returns the configured latency within the node.
 func (s *Scheduler) GetTarget() time.Duration { return s.target }
 
+func (s *Scheduler) getShare(share float64) time.Duration {
+	return time.Duration(share * float64(s.target))
+}
+
 // ShouldSampleWrite reports whether to measure a small write for RecordWrite. It selects
 // all writes at a low rate, and a random part at a high one, without reading the clock.
 func (s *Scheduler) ShouldSampleWrite() bool { return rand.Uint32N(s.skipCount.Load()+1) == 0 }

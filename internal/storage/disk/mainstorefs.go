@@ -34,10 +34,6 @@ const (
 	// A flush waits for the scheduler only while it writes flushPace times as fast as the WAL.
 	flushPace          = 2
 	lateWriteBackBytes = 2 << 20
-	// Each step of a table's removal is followed by a pause of removalPauseFactor times its duration.
-	removalStepBytes   = 2 << 20
-	removalPauseFactor = 3
-	maxRemovalPause    = 5 * time.Millisecond
 	// diskFullRetryInterval also keeps Pebble's retry of a failed flush from spinning.
 	diskFullRetryInterval = 250 * time.Millisecond
 	// The releases for one write double up to maxCommitStepBytes, because XFS needs room for a whole transaction.
@@ -104,17 +100,15 @@ func (m *mainStoreFS) Rename(oldName, newName string) error {
 	return m.retryWhileFull(vfs.WriteCategoryUnspecified, func() error { return m.FS.Rename(oldName, newName) })
 }
 
-// Remove frees a table or a segment in steps with pauses, because WAL syncs queue behind the
-// discards. Pebble calls it in the background, once no version needs the table.
-// Under the overlay, the MANIFEST on the disk still does.
+// Remove frees a table or a segment in steps. Pebble calls it in the background, once no
+// version needs the table. Under the overlay, the MANIFEST on the disk still does.
 func (m *mainStoreFS) Remove(path string) error {
-	if (strings.HasSuffix(path, ".sst") || isSegment(m, path)) && !m.volume.overlay.isActive.Load() {
-		sizeBytes, err := GetUnsharedSize(m.volume.config.FS, path)
-		for err == nil && sizeBytes > removalStepBytes && m.volume.GetSpaceLevel() == SpaceOK && !m.volume.isStopping.Load() {
-			startTime := time.Now()
-			sizeBytes -= removalStepBytes
-			err = TruncateUnshared(m.volume.config.FS, path, sizeBytes) // After an error, the unlink frees the rest.
-			time.Sleep(min(removalPauseFactor*time.Since(startTime), maxRemovalPause))
+	if v := m.volume; (strings.HasSuffix(path, ".sst") || isSegment(m, path)) && !v.overlay.isActive.Load() {
+		sizeBytes, err := GetUnsharedSize(v.config.FS, path)
+		for err == nil && sizeBytes > FreeStepBytes && v.GetSpaceLevel() == SpaceOK && !v.isStopping.Load() {
+			sizeBytes -= FreeStepBytes
+			// After an error, the unlink frees the rest.
+			err = v.RunFreeStep(v.ctx, scheduler.ClassMaintenance, func() error { return TruncateUnshared(v.config.FS, path, sizeBytes) })
 		}
 	}
 	if isSegment(m, path) && m.volume.GetSpaceLevel() >= SpaceExhausted {

@@ -13,7 +13,7 @@ import (
 func TestTableRemovalShrinksOnlyUnsharedFiles(t *testing.T) {
 	directory := t.TempDir()
 	volume := openVolume(t, vfs.Default, directory)
-	path, data := filepath.Join(directory, "000001.sst"), bytes.Repeat([]byte{1}, 3*removalStepBytes)
+	path, data := filepath.Join(directory, "000001.sst"), bytes.Repeat([]byte{1}, 3*FreeStepBytes)
 	removeAndGetSize := func(linkPath string) int64 {
 		require.NoError(t, os.WriteFile(path, data, 0o600))
 		if linkPath != "" {
@@ -28,7 +28,7 @@ func TestTableRemovalShrinksOnlyUnsharedFiles(t *testing.T) {
 		require.NoError(t, err)
 		return info.Size()
 	}
-	require.EqualValues(t, removalStepBytes, removeAndGetSize(""))
+	require.EqualValues(t, FreeStepBytes, removeAndGetSize(""))
 	require.EqualValues(t, len(data), removeAndGetSize(filepath.Join(directory, "backup")))
 }
 

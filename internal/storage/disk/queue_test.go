@@ -31,7 +31,7 @@ func TestPebbleFlushWaitsForTheScheduler(t *testing.T) {
 		db, err := pebble.Open("/node/db", &pebble.Options{FS: f.MainStoreFS(), FormatMajorVersion: pebble.FormatValueSeparation})
 		require.NoError(t, err)
 		require.NoError(t, db.Set([]byte("key"), generateData(mebibyte), pebble.Sync))
-		permit := f.queue.Submit(scheduler.Request{CostBytes: diskResource.MaxBytes})
+		permit := f.queue.Submit(scheduler.Request{CostBytes: 16 * mebibyte})
 		var isFlushed atomic.Bool
 		go func() { isFlushed.Store(db.Flush() == nil) }()
 		synctest.Wait()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
 )
 
@@ -95,7 +96,7 @@ func TestBulkWritesWaitForTheDiskAndPayTheirSize(t *testing.T) {
 
 func TestStalledCommitLeavesTheDiskToMaintenance(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue := scheduler.New(0).NewQueue(scheduler.Resource{MinBytes: 1 << 10, InitialBytes: 1 << 20, MaxBytes: 1 << 20})
+		queue := scheduler.New(0).NewDisk()
 		pacing, bulk := writerPacing{queue: queue}, bulkQueue{groups: map[uint64]*bulkGroup{}}
 		require.True(t, bulk.add(newSizedWrite(1, 4_000_000)))
 		require.Len(t, pacing.addBulkWrites(nil, 0, &bulk), 1)
@@ -105,11 +106,10 @@ func TestStalledCommitLeavesTheDiskToMaintenance(t *testing.T) {
 	})
 }
 
-func TestOnlyUncommittedEntriesAreTimed(t *testing.T) {
-	pacing := writerPacing{queue: scheduler.New(0).NewQueue(scheduler.Resource{})}
-	for commit, isTimed := range map[uint64]bool{4: true, 5: false} {
-		write := &Write{groupID: 1, operations: []operation{{entry: &Entry{Position: Position{Index: 5}, commit: commit}}}}
-		pacing.startWrite(write)
-		require.Equal(t, isTimed, !write.readyTime.IsZero(), "commit index %d", commit)
+func TestOnlyUncommittedEntriesCountAsSmallWrites(t *testing.T) {
+	for commit, isAwaited := range map[uint64]bool{4: true, 5: false} {
+		entry := &Entry{Position: Position{Index: 5}, commit: commit, Body: pb.Entry{Batches: []*pb.Batch{{RecordCount: 1}}}}
+		write := &Write{groupID: 1, operations: []operation{{entry: entry}}}
+		require.Equal(t, isAwaited, write.hasAwaitedSmallRecords(), "commit index %d", commit)
 	}
 }

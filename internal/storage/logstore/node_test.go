@@ -20,6 +20,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/storage/segmentlog"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
@@ -312,16 +313,20 @@ func listKeys(log *Log) (records []*pb.KeyRecord, err error) {
 // moveEntriesToPebble stores all entries as format 1 did. No write may be pending.
 func (n *testNode) moveEntriesToPebble() {
 	s := n.store
-	s.batch.Reset()
+	frame, batch := &segmentlog.Frame{}, s.db.NewBatch()
 	for groupID, log := range n.logs {
 		first, last := log.GetBase().Index+1, log.GetLast().Index
 		require.NoError(n.t, s.VisitEntries(groupID, first, last, func(entry *Entry) bool {
-			require.NoError(n.t, s.batch.Set(makeKey(prefixEntry, groupID, entry.Index), entry.Encode(), nil))
-			s.frame.DropEntries(groupID, entry.Index, entry.Index)
+			require.NoError(n.t, batch.Set(makeKey(prefixEntry, groupID, entry.Index), entry.Encode(), nil))
+			frame.DropEntries(groupID, entry.Index, entry.Index)
 			return true
 		}))
 	}
-	require.NoError(n.t, s.segments.Commit(&s.frame, s.batch))
+	synced, err := s.segments.SyncFrame(frame, batch)
+	require.NoError(n.t, err)
+	recorded, err := synced.SyncRecord()
+	require.NoError(n.t, err)
+	require.NoError(n.t, recorded.Publish())
 	s.mayHavePebbleEntries, s.lastPebbleIndexes = true, map[uint64]uint64{}
 	require.NoError(n.t, s.CompactSegments(n.t.Context()))
 }

@@ -39,6 +39,8 @@ type Salvage struct {
 	// A group's replica was removed if its highest ID does not exceed its tombstone.
 	replicaIDs, tombstones map[uint64]uint64
 	values                 map[string][]byte
+	// batch holds the keys that index has yet to get.
+	batch pebble.Batch
 }
 
 // SalvageSummary is the part of a Salvage that is in memory.
@@ -66,7 +68,6 @@ func OpenSalvage(ctx context.Context, config Config, directories []string) (*Sal
 	if err != nil {
 		return nil, err
 	}
-	index.batch.Reset()
 	s, err := scanLostStores(ctx, config, directories, index)
 	if err != nil {
 		return nil, errors.Join(err, index.Close())
@@ -192,7 +193,7 @@ func (s *Salvage) setIndexKey(key, value []byte) error {
 	if s.index == nil {
 		return nil
 	}
-	if _ = s.index.batch.Set(key, value, nil); s.index.batch.Len() < salvageBatchBytes {
+	if _ = s.batch.Set(key, value, nil); s.batch.Len() < salvageBatchBytes {
 		return nil
 	}
 	return s.applyBatch()
@@ -202,11 +203,11 @@ func (s *Salvage) applyBatch() error {
 	if s.index == nil {
 		return nil
 	}
-	defer s.index.batch.Reset()
+	defer s.batch.Reset()
 	if err := s.index.getFailure(); err != nil {
 		return err
 	}
-	return s.index.db.Apply(s.index.batch, pebble.NoSync)
+	return s.index.db.Apply(&s.batch, pebble.NoSync)
 }
 
 // ReadEntryPage adds a page of the group's entries after afterIndex to response.

@@ -7,7 +7,7 @@ import (
 	"github.com/milvale/sidelog/internal/scheduler"
 )
 
-// minBulkBatchBytes amortizes the cost of a sync when the disk queue's limit is lower.
+// minBulkBatchBytes amortizes the cost of a sync on a slow disk.
 const minBulkBatchBytes = 256 << 10
 
 // permitTimeout keeps a commit that waits for space from stopping the flushes and rewrites that free it (I15).
@@ -16,7 +16,7 @@ const permitTimeout = 250 * time.Millisecond
 // writerPacing connects a Writer to the disk's queue. The Writer cannot wait for a permit,
 // because small writes share its batches, so it commits only small writes until the permit is granted.
 type writerPacing struct {
-	queue *scheduler.Queue
+	queue *scheduler.Disk
 	// onGrant is called, on another goroutine, for a permit that had to wait.
 	onGrant func()
 	// permit is for costBytes of bulk writes. isInUse says that the running batch has them.
@@ -26,14 +26,11 @@ type writerPacing struct {
 }
 
 // addBulkWrites completes a batch that has smallBytes so far. The bulk writes may be
-// as large, so a backlog of small writes, which lowers the disk's bound, starves no group.
+// as large, so a backlog of small writes starves no group.
 func (p *writerPacing) addBulkWrites(batch []*Write, smallBytes int, bulk *bulkQueue) []*Write {
 	if p.permit == nil {
-		now := time.Now()
-		limitBytes, _ := p.queue.GetLimit(now)
-		p.costBytes = bulk.measureBatch(min(max(limitBytes, minBulkBatchBytes, int64(smallBytes)), maxBatchBytes/2))
-		p.queue.RecordUse(now, p.costBytes < bulk.sizeBytes)
-		p.permit = p.queue.Submit(scheduler.Request{Class: scheduler.ClassAppend, CostBytes: p.costBytes, MaxHoldTime: permitTimeout, OnGrant: p.onGrant})
+		p.costBytes = bulk.measureBatch(min(max(p.queue.GetCommitBytes(bulk.sizeBytes), minBulkBatchBytes, int64(smallBytes)), maxBatchBytes/2))
+		p.permit = p.queue.Submit(scheduler.Request{Class: scheduler.ClassAppend, CostBytes: p.costBytes, IsCommit: true, MaxHoldTime: permitTimeout, OnGrant: p.onGrant})
 	}
 	select {
 	case <-p.permit.Granted():
@@ -49,36 +46,20 @@ func (p *writerPacing) addBulkWrites(batch []*Write, smallBytes int, bulk *bulkQ
 	}
 }
 
-// startWrite times a sample of the writes that a commit may wait for, and that need no permit of their own.
-// No client waits for a new replica or for its catch-up.
-func (p *writerPacing) startWrite(write *Write) {
-	if p.queue.Scheduler.ShouldSampleWrite() && !write.isBulk() && slices.ContainsFunc(write.operations, isUncommittedEntry) {
-		write.readyTime = time.Now()
-	}
-}
-
-// finishBatch returns the batch's permit, and reports the delay of its timed writes.
+// finishBatch returns the batch's permit, and reports whether the node has small writes.
 func (p *writerPacing) finishBatch(writes []*Write) {
 	if p.isInUse {
 		p.permit.Release()
 		p.permit, p.isInUse = nil, false
 	}
-	now := time.Now()
-	for _, write := range writes {
-		if write.readyTime.IsZero() {
-			continue
-		}
-		if write.hasInlineRecords() {
-			p.queue.Scheduler.RecordActivity(now)
-		}
-		p.queue.RecordDelay(write.readyTime, now)
+	if slices.ContainsFunc(writes, (*Write).hasAwaitedSmallRecords) {
+		p.queue.Scheduler.RecordActivity(time.Now())
 	}
 }
 
-func isUncommittedEntry(op operation) bool {
-	return op.entry != nil && op.entry.commit < op.entry.Index
-}
-
-func (w *Write) hasInlineRecords() bool {
-	return len(w.links) == 0 && slices.ContainsFunc(w.operations, func(op operation) bool { return op.entry != nil && op.entry.CountRecords() > 0 })
+// hasAwaitedSmallRecords is false for committed entries, because no client waits for a new replica or for its catch-up.
+func (w *Write) hasAwaitedSmallRecords() bool {
+	return len(w.links) == 0 && !w.isBulk() && slices.ContainsFunc(w.operations, func(op operation) bool {
+		return op.entry != nil && op.entry.commit < op.entry.Index && op.entry.CountRecords() > 0
+	})
 }

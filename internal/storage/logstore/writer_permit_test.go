@@ -9,11 +9,11 @@ import (
 )
 
 func TestBulkWriteThatPassesWithASmallOneLeavesNoPermit(t *testing.T) {
-	const limitBytes = 1 << 20
-	queue := scheduler.New(0).NewQueue(scheduler.Resource{MinBytes: limitBytes, InitialBytes: limitBytes, MaxBytes: limitBytes})
+	queue := scheduler.New(0).NewDisk()
+	limitBytes := queue.GetStats().LimitBytes
 	running := queue.Submit(scheduler.Request{CostBytes: limitBytes})
 	bulk := bulkQueue{groups: map[uint64]*bulkGroup{}}
-	bulk.insert(&bulkGroup{writes: []*Write{{sizeBytes: limitBytes}}, smallCount: 1})
+	bulk.insert(&bulkGroup{writes: []*Write{{sizeBytes: int(limitBytes)}}, smallCount: 1})
 
 	pacing := writerPacing{queue: queue}
 	require.Len(t, pacing.addBulkWrites(nil, 0, &bulk), 1)

@@ -273,3 +273,16 @@ func (l *testLog) injectError(operation faultfs.Operation, pathPattern string) {
 	rule := faultfs.Rule{Operations: []faultfs.Operation{operation}, PathPattern: pathPattern, Count: 1, Error: faultfs.EIO}
 	require.NoError(l.t, l.fs.SetFaults(faultfs.Faults{Rules: []faultfs.Rule{rule}}))
 }
+
+// Commit runs the log's steps of commit.Committer.Commit.
+func (l *Log) Commit(frame *Frame, batch *pebble.Batch) error {
+	synced, err := l.SyncFrame(frame, batch)
+	if err != nil {
+		return err
+	}
+	recorded, err := synced.SyncRecord()
+	if err != nil {
+		return err
+	}
+	return recorded.Publish()
+}

@@ -36,7 +36,7 @@ var mutations = []mutation{
 		"sync-before-unlink", "storage/logstore/write.go",
 		[]edit{
 			{"s.config.Files.Release(write.released)", ""},
-			{"changesLog = changesLog ||", "s.config.Files.Release(write.released); changesLog = changesLog ||"},
+			{"if err := s.encodeWrite(", "s.config.Files.Release(write.released); if err := s.encodeWrite("},
 		},
 		test{"storage/logstore", "TestFilesOutliveTheSyncThatDropsTheirReferences"},
 	},
