@@ -142,3 +142,20 @@ The main job on an otherwise idle VM, three rounds in this order. MiB/s@p99 in m
 By itself the division gains 25% at the median, and lowers the worst p99 from 40 to 26 ms. Its worst run beats the best of both others, so it is back.
 Two of its runs are inside the latency bound, and one of each of the others. Without it, one run's last replicas lagged by 12 s at the p99; with it, by 12 ms at most.
 The windows of 20 s had hidden all of this.
+
+## What it costs
+
+Windows of 8 s, three rounds. The first was on a busy host.
+
+| Load | a8ff57eb | ccbb4e01 | With time division |
+|---|---|---|---|
+| `--flood batches` | 67@51, 260@21, 269@21 | 239@24, 256@24, 260@23 | 314@37, 323@35, 342@31 |
+| 6 nodes, small files | 222@27, 311@22, 359@20 | 219@28, 358@21, 305@22 | 226@37, 333@35, 335@24 |
+
+Both leave the latency bound. The division stays, because the main job decides; bulk writes inside a commit need a smaller share.
+
+The full load ran last, for 60 s, on a host that withheld 240 to 450 vCPU-seconds per run. 9a2974f2 gave 7@103, 10@86 and 10@104, and a8ff57eb 78@209, 92@229 and 118@285.
+Small writes alone had a p99 of 72 to 96 ms there, so no import rate could meet the bound. That is near the floor of 8 MiB/s, so the rate limit probably blames bulk I/O for
+the host's delay. It was not run without the division. The append tick saved little there: 36 to 40 µs per write and replica, against 40 and 41.
+
+Wrong order: I restored the division after timing only the main job.
