@@ -95,7 +95,7 @@ func newLogger(output io.Writer, format, levelName string) (*slog.Logger, error)
 }
 
 // defaultMaxProcs covers the 8 Raft workers, the committer and the connections. The collector marks on a quarter of
-// GOMAXPROCS and on all idle threads, which delays small writes when other processes use the cores (journal/small-write-hand-offs.md).
+// GOMAXPROCS and on all idle threads, which delays small writes when other processes use the cores (journal/design/small-write-hand-offs.md).
 const defaultMaxProcs = 12
 
 // chooseMaxProcs returns the node's GOMAXPROCS, or 0 to keep runtimeValue.

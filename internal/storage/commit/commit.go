@@ -10,7 +10,7 @@
 //	the acknowledgement dropped side files without a reference, which the next start removes (I2)
 //
 // Each of these steps vouches for the previous one, so none of them overlap. One sync for both the
-// frame and its record could not tell a torn frame from a damaged one; journal/time-division.md has the numbers.
+// frame and its record could not tell a torn frame from a damaged one; journal/design/time-division.md has the numbers.
 // What needs no order runs beside them: the device drains while the batch is
 // encoded, and bulk I/O resumes while the frame is published and acknowledged.
 package commit

@@ -1,6 +1,6 @@
 package models
 
-// This is the model of journal/clean-stop.md, which is not built. One store stops, starts, and is restored from images.
+// This is the model of journal/design/clean-stop.md, which is not built. One store stops, starts, and is restored from images.
 // It shares a group with two other voters, and has three witnesses that keep its token in memory.
 
 import (
