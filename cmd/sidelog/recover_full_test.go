@@ -62,7 +62,16 @@ func TestTruncationsCompleteTheRecoveryOfAFullCluster(t *testing.T) {
 	}
 	require.Empty(t, pending)
 	for _, name := range names {
-		sh.withInput("next").run("append", name)
+		// A truncation returns once it has committed. Each replica deletes its files afterwards, and then reports its space to the leaders.
+		nextOffset := sh.getGroupStatus(name).NextOffset
+		waitUntil(t, "group "+name+" takes an append", func() bool {
+			_, stderr, err := sh.withInput("next").tryRun("append", name)
+			if err != nil {
+				require.Regexp(t, `the disk of node \S+ is full.*outcome: refused`, stderr)
+			}
+			return err == nil
+		})
+		require.Equal(t, nextOffset+1, sh.getGroupStatus(name).NextOffset)
 	}
 	sh.waitForVerify()
 }

@@ -77,6 +77,7 @@ func TestSecuredCluster(t *testing.T) {
 		reader.send("GET", follower, "/v1/groups/team.a/records", nil).requireStatus(http.StatusOK)
 		reader.send("GET", leader, "/metrics", nil).requireStatus(http.StatusOK)
 		c.send("GET", leader, "/debug/pprof/heap", nil).requireStatus(http.StatusOK)
+		c.waitForStatusOK(leader, "/readyz") // It stays 200 from then on.
 		for caller, requests := range map[*testCaller][]string{
 			&reader: {
 				"POST /v1/groups/team.a/records", "POST /v1/groups/team.a/truncate?before=1", "GET /v1/groups/other/records/0", "GET /v1/groups", "GET /",

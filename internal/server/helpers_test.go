@@ -130,9 +130,11 @@ func waitUntil(t *testing.T, condition func(*assert.CollectT)) {
 	require.EventuallyWithT(t, condition, waitTimeout, pollInterval)
 }
 
-func (c testCaller) waitUntilReady(address string) {
+func (c testCaller) waitUntilReady(address string) { c.waitForStatusOK(address, "/readyz?serving") }
+
+func (c testCaller) waitForStatusOK(address, path string) {
 	waitUntil(c.t, func(check *assert.CollectT) {
-		response, err := c.newHTTPClient().Get(c.getURL(address, "/readyz?serving"))
+		response, err := c.newHTTPClient().Get(c.getURL(address, path))
 		require.NoError(check, err)
 		defer response.Body.Close()
 		require.Equal(check, http.StatusOK, response.StatusCode)
