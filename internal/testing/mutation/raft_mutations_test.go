@@ -56,6 +56,21 @@ var raftMutations = []mutation{
 		randomFaults,
 	},
 	{
+		"leader-counts-only-durable-entries", "replica/raftgroup/ready.go",
+		[]edit{{"\t\t\tg.submitWrite(append(", "for _, r := range m.Responses { if r.GetType() == raftpb.MsgAppResp && r.GetTo() == g.id { g.step(r) } }\ng.submitWrite(append("}},
+		randomFaults,
+	},
+	{
+		"term-of-append", "replica/raftgroup/receive.go",
+		[]edit{{"\tswitch e.Kind {", "if e.Kind == KindAppend { e.Term = max(e.Term, g.term) }\nswitch e.Kind {"}},
+		randomFaults,
+	},
+	{
+		"term-of-acknowledgement", "replica/raftgroup/receive.go",
+		[]edit{{"\tswitch e.Kind {", "if e.Kind == KindAppendResponse { e.Term = max(e.Term, g.term) }\nswitch e.Kind {"}},
+		test{"testing/simulation", "TestAcknowledgementOfAnEarlierTermCommitsNothing"},
+	},
+	{
 		"outgoing-check", "replica/raftgroup/check.go",
 		[]edit{{"err := checkEnvelope(e, s)", "var err error"}},
 		test{raftGroupPackage, "TestEnvelopeThatViolatesARuleIsDroppedAndLogged"},

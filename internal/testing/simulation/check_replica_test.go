@@ -27,6 +27,8 @@ func (n *node) checkReplica(g *group) {
 	if summary.LeaderStoreId == n.id {
 		n.checkOneLeaderPerTerm(g, summary.Term)
 	}
+	n.checkLeaderOfTerm(g, summary)
+	n.checkCommitHasQuorum(g, summary)
 	key := replicaKey{g.id, summary.ReplicaId}
 	checkedIndex := n.checkedIndexes[key]
 	if summary.AppliedIndex == checkedIndex {
@@ -108,6 +110,7 @@ func (n *node) checkEnvelope(to *node, m *replica.Envelope) {
 	switch m.Kind {
 	case raftgroup.KindAppend, raftgroup.KindHeartbeat, raftgroup.KindKeepalive, raftgroup.KindCommit:
 		n.checkOneLeaderPerTerm(g, m.Term)
+		n.recordLeaderEnvelope(m)
 	case raftgroup.KindSnapshot:
 		g.knownStores[to.id] = true // A replica that starts from the state of a deleted group is never published.
 		snapshot := &pb.Snapshot{}

@@ -65,6 +65,7 @@ type cluster struct {
 	counts map[string]int
 	// acknowledgedIndexes holds the highest index that each replica has acknowledged in each term.
 	acknowledgedIndexes map[acknowledgementKey]uint64
+	leaderships         map[termKey]*leadership
 }
 
 // runCluster runs script on a new cluster of nodeCount nodes, and returns that cluster.
@@ -74,6 +75,7 @@ func runCluster(t *testing.T, seed uint64, nodeCount int, script func(*cluster))
 			t: t, random: rand.New(rand.NewPCG(seed, 0)), hasher: xxh3.New(),
 			chunks: sidestore.NewChunkPool(4 * sidestore.ChunkBytes), counts: map[string]int{},
 			network: network{maxDelay: time.Millisecond}, acknowledgedIndexes: map[acknowledgementKey]uint64{},
+			leaderships: map[termKey]*leadership{},
 		}
 		defer c.closeNodes()
 		for range nodeCount {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 )
 
 // reconnectDuringSweep makes the leader's detector report the isolated follower as live right after its next read.
@@ -61,5 +62,25 @@ func TestTurnReadsEachStoreOnce(t *testing.T) {
 			}
 			require.Equal(t, 1, readCount)
 		}
+	})
+}
+
+// An acknowledgement of an earlier term names an entry that may have been replaced since.
+func TestAcknowledgementOfAnEarlierTermCommitsNothing(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		oldTerm := s.node1.getSummary(s.g).Term
+		for _, nodes := range [][2]*node{{s.node1, s.node2}, {s.node2, s.node1}} {
+			s.startTransfer(nodes[0], nodes[1])
+			s.commitAppend(s.waitForLeader(stepTimeout, nodes[1]))
+			s.runUntil(stepTimeout, s.findDivergence)
+		}
+		s.dropEntries()
+		a := s.startAttempt(s.node1, s.g.newOperation())
+		s.runFor(replica.TickInterval)
+		delayed := replica.Envelope{GroupID: s.g.id, Kind: raftgroup.KindAppendResponse, From: 2, To: 1, Term: oldTerm, Index: s.g.getLast().Index + 1}
+		s.deliverFrame(s.node2, s.node1, delayed.AppendTo(nil))
+		s.runFor(replica.TickInterval)
+		require.False(t, a.isAnswered)
+		s.network.shouldDrop = nil
 	})
 }
