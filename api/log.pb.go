@@ -419,7 +419,7 @@ func (x *AppendOptions) GetHasUncheckedDigest() bool {
 }
 
 // ImportFile, the job ID and the record's digest identify a file of an import.
-// docs/import.md has the rules.
+// docs/reference/import-identity.md has the rules.
 type ImportFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The base name, or the path below the imported directory.

@@ -40,7 +40,7 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Log reads and writes groups. The group's leader serves a request, and any
-// replica a follower read. Another node forwards it; see docs/api.md.
+// replica a follower read. Another node forwards it; see docs/reference/api.md.
 //
 // Every request names its group with `group`. A nonzero `group_id` pins one
 // incarnation of that name.
@@ -246,7 +246,7 @@ func (c *logClient) GetGroup(ctx context.Context, in *GetGroupRequest, opts ...g
 // for forward compatibility.
 //
 // Log reads and writes groups. The group's leader serves a request, and any
-// replica a follower read. Another node forwards it; see docs/api.md.
+// replica a follower read. Another node forwards it; see docs/reference/api.md.
 //
 // Every request names its group with `group`. A nonzero `group_id` pins one
 // incarnation of that name.

@@ -193,7 +193,7 @@ type ImportConflict struct {
 }
 
 // Import appends each file as one record, exactly once: running it again within
-// 30 days neither duplicates nor resends the files that it committed. docs/import.md
+// 30 days neither duplicates nor resends the files that it committed. docs/reference/import-identity.md
 // says what identifies a file.
 //
 // Files are sent in parallel and committed in the given order within each group. After

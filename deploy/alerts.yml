@@ -114,7 +114,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
-          description: "Truncate, set a retention policy or add space. Writes resume automatically."
+          description: "Truncate, set a retention policy or add space. Writes resume automatically. See docs/runbooks/full-disk.md."
 
       - alert: SidelogDiskFull
         expr: sidelog_space_level{level!="ok"} == 1
@@ -122,14 +122,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is at space level {{ $labels.level }}."
-          description: "Truncate, set a retention policy or add space. Writes resume automatically."
+          description: "Truncate, set a retention policy or add space. Writes resume automatically. See docs/runbooks/full-disk.md."
 
       - alert: SidelogHaltedReplicas
         expr: sidelog_halted_replicas > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} replicas that have stopped applying entries."
-          description: "'sidelog verify' and the node's log name the cause. See docs/monitoring.md#halted-replicas."
+          description: "'sidelog verify' and the node's log name the cause. See docs/runbooks/damaged-data.md#halted-replicas."
 
       - alert: SidelogDamagedEntries
         expr: sidelog_damaged_entries + sidelog_damaged_index_tables > 0
@@ -137,14 +137,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value }} damaged entries or index tables that no peer has replaced."
-          description: "Check the disk. Replace a node with a damaged index table. See docs/recovery.md#damage."
+          description: "Check the disk. Replace a node with a damaged index table. See docs/runbooks/damaged-data.md."
 
       - alert: SidelogEntriesRepaired
         expr: increase(sidelog_repaired_entries_total[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has repaired damaged entries, so its disk may be failing."
-          description: "Check the disk. Replace a node with a damaged index table. See docs/recovery.md#damage."
+          description: "Check the disk. Replace a node with a damaged index table. See docs/runbooks/damaged-data.md."
 
       - alert: SidelogDamagedFiles
         expr: sidelog_damaged_side_files > 0
@@ -167,7 +167,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is degraded ({{ $labels.cause }}), and has handed over its leaderships."
-          description: "'sidelog status' shows the evidence. Repair the link, disk or host, or decommission the node."
+          description: "'sidelog status' shows the evidence. Repair the link, disk or host, or decommission the node. See docs/runbooks/slow-node.md."
 
       - alert: SidelogClockSkew
         expr: abs(sidelog_clock_skew_seconds) > 5
@@ -190,11 +190,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its {{ $labels.resource }}."
-          description: "Look for a client that leaks connections or streams, or raise the limit. See docs/api.md#limits."
+          description: "Look for a client that leaks connections or streams, or raise the limit. See docs/reference/limits.md."
 
       - alert: SidelogCertificateExpiring
         expr: sidelog_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
-          description: "Renew the certificate. See docs/security.md#renew-and-revoke."
+          description: "Renew the certificate. See docs/operations/security.md#renew-and-revoke."

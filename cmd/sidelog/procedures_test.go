@@ -125,7 +125,7 @@ func (s shell) waitForReplication(liveCount int) {
 func TestManualStartsACluster(t *testing.T) {
 	t.Parallel()
 	addresses := strings.ReplaceAll(strings.Join(devtest.ReserveAddresses(t, 3), ","), "127.0.0.1", "localhost")
-	script := "addresses=(" + strings.ReplaceAll(addresses, ",", " ") + ")\n" + readManualPage(t, "operations.md").findScript("## Start a cluster")
+	script := "addresses=(" + strings.ReplaceAll(addresses, ",", " ") + ")\n" + readManualPage(t, "operations/install.md").findScript("## Start a cluster")
 	output := newOfflineShell(t).runScript(script, "localhost:7400,localhost:7401,localhost:7402", addresses, "localhost:740$i", "${addresses[$i]}")
 	require.Len(t, regexp.MustCompile(`rack\d +active +true`).FindAllString(output, -1), 3, output)
 }
@@ -141,7 +141,7 @@ func TestManualChangesTheNodes(t *testing.T) {
 }
 
 func checkNodeChanges(t *testing.T, isViaNewNode bool) {
-	page := readManualPage(t, "operations.md")
+	page := readManualPage(t, "operations/nodes.md")
 	all, cluster := startCluster(t, devcluster.Config{})
 	checkGroups, founders := all.seedGroups(), slices.Clone(cluster.Nodes)
 
@@ -206,7 +206,7 @@ func TestManualRestartsNodesInTurn(t *testing.T) {
 	sh, cluster := startCluster(t, devcluster.Config{})
 	checkGroups := sh.seedGroups()
 	// In place of ssh, the script prints the host and waits until the test has restarted it.
-	script := "ssh() { echo $1; read; }\n" + readManualPage(t, "operations.md").findScript("## Rolling restarts")
+	script := "ssh() { echo $1; read; }\n" + readManualPage(t, "operations/restart.md").findScript("## Rolling restarts")
 	command := sh.via(sh.findMetaFollower(cluster)).newScript(script,
 		"db1.example.com db2.example.com db3.example.com", strings.Join(cluster.Addresses(), " "), "$host:7400", "$host >&2")
 	input, err := command.StdinPipe()
@@ -232,7 +232,7 @@ func checkAppend(sh shell) {
 
 func TestManualFreesFullDisks(t *testing.T) {
 	t.Parallel()
-	page := readManualPage(t, "operations.md")
+	page := readManualPage(t, "runbooks/full-disk.md")
 	sh, cluster := startCluster(t, devcluster.Config{ExtraArgs: []string{"--max-disk", "48MiB"}})
 	sh = sh.via(sh.findMetaFollower(cluster))
 	record := generateData(1, 8<<20)
@@ -267,7 +267,7 @@ func TestManualRecoversFromTheLossOfTwoOfThreeNodes(t *testing.T) {
 			sh.addNode(cluster)
 			sh = sh.via(cluster.Nodes[viaIndex])
 			// A preview exits with 1, because it changes nothing.
-			script := readManualPage(t, "recovery.md").findScript("After the loss of two of three nodes")
+			script := readManualPage(t, "runbooks/lost-meta-group.md").findScript("After the loss of two of three nodes")
 			require.Contains(t, sh.runScript(script, "# shows", "|| true # shows"), "would keep offsets [0, 1)")
 			checkGroups(sh)
 			sh.waitForReplication(3)
@@ -279,7 +279,7 @@ func TestManualRecoversFromTheLossOfTwoOfThreeNodes(t *testing.T) {
 
 func TestManualRecoversGroups(t *testing.T) {
 	t.Parallel()
-	page := readManualPage(t, "recovery.md")
+	page := readManualPage(t, "runbooks/README.md")
 	all, cluster := startFiveNodes(t)
 	checkGroups := all.seedGroups()
 	connect := func() shell { return all.via(all.via(listRunningNodes(cluster)...).findMetaFollower(cluster)) }
@@ -303,7 +303,7 @@ func TestManualRecoversGroups(t *testing.T) {
 	for _, node := range nodes[:2] {
 		connect().runOnNode(commands[0], node)
 	}
-	require.Contains(t, connect().runScript(page.findMatch(`(?m)^\$ (sidelog recover group .*)$`)), "kept offsets [0, 2)")
+	require.Contains(t, connect().runScript(readManualPage(t, "runbooks/lost-majority.md").findMatch(`(?m)^\$ (sidelog recover group .*)$`)), "kept offsets [0, 2)")
 	require.Equal(t, "smallnext", connect().run("read", "metrics", "--raw"))
 
 	// The other tests of the manual lose the meta group.
@@ -311,7 +311,7 @@ func TestManualRecoversGroups(t *testing.T) {
 	page.listRowCommands("Every replica of a group is lost", 3)
 	// TestRecoverGroupThatStoppedAtEntryWithoutIntactCopy and TestRecoverMergesTheLostStoresOfAllNodes run these.
 	page.listRowCommands("A group is stopped at an entry that has no intact copy, or cannot be applied", 1)
-	page.listRowCommands("The nodes have set their stores aside as [`lost-*`](#lost-stores)", 2)
+	page.listRowCommands("The nodes have set their stores aside as [`lost-*`](damaged-data.md#lost-stores)", 2)
 	page.requireTableTested("Situation")
 }
 
@@ -324,7 +324,7 @@ func TestManualRestoresAGroupWithoutReplicas(t *testing.T) {
 	sh.run("backup", backupDirectory)
 	// The meta group keeps its majority, because the nodes are lost in turn and the group gets no new replica.
 	lost := findReplicaNodes(sh, cluster, "g")
-	commands := readManualPage(t, "recovery.md").listRowCommands("Every replica of a group is lost", 3)
+	commands := readManualPage(t, "runbooks/README.md").listRowCommands("Every replica of a group is lost", 3)
 	devtest.KillNodes(t, lost[:2]...)
 	via := sh.via(sh.addNode(cluster))
 	sh.addNode(cluster)

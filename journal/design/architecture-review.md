@@ -2,7 +2,7 @@
 
 ## Problem and method
 
-Issue 13 asks whether a newcomer can follow a write from the socket to the disk with `docs/architecture.md` as the only guide. The
+Issue 13 asks whether a newcomer can follow a write from the socket to the disk with `docs/internals/architecture.md` as the only guide. The
 reviewer had written none of the code and read no other page first. The review followed one small append and one import, on the leader
 and on a follower, and noted each point where the next file had to be searched for, or a name or comment had to be decoded.
 

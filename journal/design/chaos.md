@@ -77,7 +77,7 @@ Each safeguard was removed with `go build -overlay`, and one run of up to 40 s f
 ## Figures
 
 All runs together: 218, of which the 11 failures are explained above; the other 207 had 5,543 crashes. After the last
-fix: 36 runs, 1,100 crashes, 1.7 million operations, no violation. `docs/testing.md` has that campaign's timings. One
+fix: 36 runs, 1,100 crashes, 1.7 million operations, no violation. `docs/internals/testing.md` has that campaign's timings. One
 run with race-instrumented binaries (35 crashes) and one with `--addr` on a real disk without the fault layer
 (36 external SIGKILLs) were also clean.
 

@@ -87,7 +87,7 @@ Reading the four late speed changes found one defect, and no way to lose or alte
 |---|---|
 | The overwrite is durable and the rename is not | The old name returns with other bytes. It has no reference, so recovery removes it. A later reference to that name follows a directory sync. |
 | Clones, repairs and operators' hard links | The link count is read after the last pin is gone, and no new link can be made without a pin. |
-| Readers with a descriptor | Each holds a pin. A descriptor of a repaired file may see an overwrite, but every chunk is checked. Another program that has a dropped file open does see it change; `docs/storage.md` says so now. |
+| Readers with a descriptor | Each holds a pin. A descriptor of a repaired file may see an overwrite, but every chunk is checked. Another program that has a dropped file open does see it change; `docs/internals/storage.md` says so now. |
 | Another group's bytes | Every byte up to the declared size is written, and the rest is cut off. An upload of unknown size takes no spare. |
 | Removal within 10 s | A spare waits 4 s, and an unlink 5 s for the scheduler. That leaves 1 s for the disk. `TestReleasedFileIsGoneWithinTenSecondsOnABusyDisk` pins the sum. |
 | The rename succeeds, and both the open and the create after it fail (EMFILE) | **Defect:** the staged file stayed, uncounted, until a restart. Fixed, with `TestFailedReuseLeavesNoStagedFile`. |

@@ -122,7 +122,7 @@ The p99 on importing groups was at most 4 ms above the overall p99. The mixed lo
 ### What limits it
 
 - **On one shared disk, the full load reaches 0.6 times the median goodput of e5d310c, and the main job 0.9 times.** The cause is not
-  known. Nodes on one disk or quota do not settle on equal [bounds](../../docs/architecture.md#scheduling), and the lowest sets the
+  known. Nodes on one disk or quota do not settle on equal [bounds](../../docs/internals/architecture.md#scheduling), and the lowest sets the
   rate of every upload: give each node its own volume.
 - **Goodput is short of 70%** of the best probe even when the disk is busy 98 to 100% of the time.
 - **Records below 256 KiB and batches** are stored inline, and paced too. In 5 s windows shortly before 684be75, `--flood records` reached
@@ -299,7 +299,7 @@ write before it is acknowledged. The figures are medians and ranges of three run
 |---|---|
 | Lowest latency | A lone append takes [one sync and four loopback hops](operation-costs.md#one-record). Under load it also waits for the sync that is running. |
 | CPU and peak with 20,000 groups | Most writes are a Raft entry of their own. The workers' cost per entry dominates, and about half of it is inside the Raft library. |
-| Disk bytes | The [segment log](../../docs/storage.md#main-store) writes an entry once per replica, in whole pages. The runs are too short to include its rewrites. |
+| Disk bytes | The [segment log](../../docs/internals/storage.md#main-store) writes an entry once per replica, in whole pages. The runs are too short to include its rewrites. |
 
 The peak depends on batching: appends to one group that wait at the same time share an entry, so it needs tens of thousands of
 writes in flight. A busy node uses its [memory budget](memory-budget.md) to collect garbage less often.

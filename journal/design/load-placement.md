@@ -172,8 +172,8 @@ it fell from 380 ms to at most 41, 15 s after the fault. No request failed.
 |---|---|---|---|
 | Is low on space | Less free than 2 GiB or a tenth of its capacity, and than a quarter of the median node. After a refused import, less than three quarters of the median. | 1.5 times the first limit | Its leaderships leave at once, and its replicas while it refuses imports. It gains nothing that another node can take. |
 | Is filling | Its groups take a share of its capacity that is 10 points above the cluster's | 5 points | Its largest replicas move to the emptiest nodes: after 30 s, or at once if it is 60% full or low on space. |
-| Is [degraded](../../docs/operations.md) | | | It gains nothing that another node can take. |
-| Has no free [memory](../../docs/operations.md#memory) | | | It gains no replica that another node can take. |
+| Is [degraded](../../docs/runbooks/slow-node.md) | | | It gains nothing that another node can take. |
+| Has no free [memory](../../docs/operations/install.md#memory) | | | It gains no replica that another node can take. |
 | Has hot groups | 120% of the mean records/s for 3 s, and at least 3,000. A led record counts three times. | 110% | Its busiest leaderships move. A group that causes most of the node's load moves only to a node that then has a quarter less. |
 | Has slow processors | The median node has 1.35 times its `cpu_capacity` for 2 minutes, or 1.7 times for 5 s, at a mean load of 1,000 records/s or more | 1.2 times, for 3 minutes | Its records and leaderships count the square of that factor, at most 9 times. |
 | Writes many bytes | 150% of the mean bytes/s, and at least 32 MiB/s | | One leadership moves every 10 s after 3 minutes, and one replica after 6. |

@@ -9,7 +9,7 @@ kept its limit while idle (N10).
 
 ## Design
 
-`internal/scheduler` has one queue and one controller; [architecture](../../docs/architecture.md#scheduling) has the rules.
+`internal/scheduler` has one queue and one controller; [architecture](../../docs/internals/architecture.md#scheduling) has the rules.
 
 | Question | Options | Choice |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Operation costs
 
 The time of each operation on an otherwise idle cluster, at two scales ten times apart. All figures are milliseconds, from 3
-nodes on one 32-core AMD EPYC VM with one ext4 disk, on commit 99022a9, before the [segment log](../../docs/storage.md#main-store):
+nodes on one 32-core AMD EPYC VM with one ext4 disk, on commit 99022a9, before the [segment log](../../docs/internals/storage.md#main-store):
 
     go test ./internal/testing/costs -bench 'Record|Log|Batches|Keys|Files|Groups' -timeout 1h
 

@@ -152,7 +152,7 @@ func (r *healthRun) drainNode(c *testClient, nodes []*devcluster.Node) {
 	r.requireCommand("node", "undrain", node.Address)
 }
 
-// restartNodes runs the loop of docs/operations.md. Once a node is safe to stop, every group must take a record without it.
+// restartNodes runs the loop of docs/operations/restart.md. Once a node is safe to stop, every group must take a record without it.
 func (r *healthRun) restartNodes(c *testClient, nodes []*devcluster.Node) {
 	for _, node := range nodes[:3] {
 		r.requireCommand("node", "safe-to-stop", node.Address, "--wait", "--timeout", convergenceTimeout.String())

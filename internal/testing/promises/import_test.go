@@ -165,7 +165,7 @@ func (r *importRun) openCopy(name string, source generation) *importTarget {
 	return target
 }
 
-// recoverFromTwoLostNodes follows docs/recovery.md with a survivor that missed the last jobs. The lost nodes then return.
+// recoverFromTwoLostNodes follows docs/runbooks/lost-meta-group.md with a survivor that missed the last jobs. The lost nodes then return.
 func (r *importRun) recoverFromTwoLostNodes(c *testClient) {
 	r.waitUntil("every replica is healthy", r.verifyCluster)
 	survivor := r.cluster.Nodes[c.random.IntN(3)]

@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-// roleNames is the table of docs/security.md. Each role includes the earlier ones.
+// roleNames is the table of docs/operations/security.md. Each role includes the earlier ones.
 var roleNames = []string{"read", "consume", "write", "admin"}
 
 // roleCall is one request with a certificate that has role on the groups that start with grantedPrefix.

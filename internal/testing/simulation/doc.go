@@ -7,5 +7,5 @@
 // codec, and copies payloads from one real side store to another.
 //
 // The checkers run after every turn of every node, in scripted scenarios too.
-// See docs/testing.md.
+// See docs/internals/testing.md.
 package simulation

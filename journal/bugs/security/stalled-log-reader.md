@@ -11,7 +11,7 @@ while appends worked and `status` said `HEALTHY`. Release 9e0eb49 does the same.
 
 | Option | Objection |
 |---|---|
-| Queue or drop the line | A crash could hide an executed request, against the [manual](../../../docs/security.md#audit-log). |
+| Queue or drop the line | A crash could hide an executed request, against the [manual](../../../docs/operations/security.md#audit-log). |
 | Refuse the request after a timeout | The node keeps leading, so a client that routes by itself returns to it. The line with the result blocks too. |
 | Degrade the node | The degradation monitor and the Raft workers write to the same log, so all other lines would first need a queue. |
 

@@ -56,7 +56,7 @@ Each commit has two syncs in sequence instead of one, or three with a large summ
 An election after a crash no longer waits 5 s.
 
 With this and the other fixes up to 262191f, the main job's median goodput fell from 674 to 449 MiB/s, and its p99 rose from 22 to 44 ms
-([runs](../../../docs/performance.md#cost-of-cluster-version-4)).
+(the runs are in `docs/performance.md` of commit a8ff57eb).
 
 ## Tests
 
