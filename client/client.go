@@ -36,7 +36,10 @@ type Config struct {
 	// Addresses lists one or more nodes as HOST:PORT. The client discovers the others.
 	Addresses []string
 	// LocalAddress, if set, is the HOST:PORT of the node on this machine, which Group.LinkRecord asks for links.
+	// Subscriptions, downloads and follower reads prefer that node, and then the nodes in Zone.
 	LocalAddress string
+	// Zone, if set, is the client's zone, as in `serve --zone`. The default is that of the node at LocalAddress.
+	Zone string
 	// ClusterID, if nonzero, is the only cluster that the client talks to; see
 	// api.ParseClusterID. Otherwise it is the one that Addresses name at first contact.
 	ClusterID uint64

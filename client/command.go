@@ -111,6 +111,7 @@ func (g *Group) observeStatus(status *api.GroupStatus, err error) (*api.GroupSta
 	if err != nil {
 		return nil, err
 	}
+	storeMax(&g.firstOffset, status.FirstOffset)
 	storeMax(&g.nextOffset, status.NextOffset)
 	if status.Leader != "" && status.Term >= g.term.Load() {
 		storeMax(&g.term, status.Term)

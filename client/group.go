@@ -32,9 +32,8 @@ type Group struct {
 	replicaCount atomic.Uint32
 	// replicaSeed spreads the follower reads of different clients.
 	replicaSeed int
-	// term and nextOffset are the highest values seen in any response.
-	term       atomic.Uint64
-	nextOffset atomic.Uint64
+	// term, firstOffset and nextOffset are the highest values seen in any response.
+	term, firstOffset, nextOffset atomic.Uint64
 	// offsetExpiryTime is when nextOffset stops being recent, in nanoseconds since clockOrigin.
 	offsetExpiryTime atomic.Int64
 

@@ -113,7 +113,7 @@ func (g *Group) createLink(ctx context.Context, record *api.Record, markerPath, 
 	defer cancel()
 	defer progress.Sustain(ctx)()
 	request := &api.LinkRecordRequest{Group: g.name, GroupId: g.id, Offset: record.Offset, Digest: record.Digest, MarkerPath: markerPath}
-	if err := runAttempt(ctx, g.newReplicaRouter(false), local, func(ctx context.Context, target *node) error {
+	if err := runAttempt(ctx, g.newReplicaRouter(), local, func(ctx context.Context, target *node) error {
 		_, err := invoke(ctx, target, readConnection, api.NewLogClient, api.LogClient.LinkRecord, request)
 		return err
 	}); err != nil {

@@ -54,6 +54,7 @@ type node struct {
 	address              string
 	appends, bulkAppends appendStream
 	reads                readLimit
+	location             location
 
 	mutex       sync.Mutex
 	connections [connectionCount]*grpc.ClientConn
@@ -89,6 +90,7 @@ func newNode(client *Client, address string) *node {
 	n := &node{client: client, address: address, creationTime: time.Now()}
 	n.answerTime.Store(-int64(pingInterval))
 	n.pingTime.Store(-int64(pingInterval))
+	n.location.initialize()
 	n.reads.slots = make(chan struct{}, readSlotCount)
 	n.appends.node, n.appends.connectionIndex = n, controlConnection
 	n.bulkAppends.node, n.bulkAppends.connectionIndex, n.bulkAppends.baseRequestID = n, bulkAppendConnection, firstBulkRequestID

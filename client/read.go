@@ -37,7 +37,7 @@ func (o ReadOptions) getConsistency() api.Consistency {
 	return api.Consistency_CONSISTENCY_LEADER
 }
 
-func (g *Group) newReadRouter(options ReadOptions) (router, error) {
+func (g *Group) newReadRouter(ctx context.Context, options ReadOptions) (router, error) {
 	switch {
 	case options.MaxRecords < 0 || options.MaxBytes < 0:
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT,
@@ -45,7 +45,8 @@ func (g *Group) newReadRouter(options ReadOptions) (router, error) {
 	case options.Address != "":
 		return g.client.newFixedRouter(options.Address)
 	case options.Follower:
-		return g.newReplicaRouter(false), nil
+		g.waitForLocations(ctx)
+		return g.newReplicaRouter(), nil
 	default:
 		return g.newLeaderRouter(), nil
 	}
@@ -53,7 +54,7 @@ func (g *Group) newReadRouter(options ReadOptions) (router, error) {
 
 // GetStatus returns the group's offsets, size, replicas, cursors and latest snapshot.
 func (g *Group) GetStatus(ctx context.Context, options ReadOptions) (*api.GroupStatus, error) {
-	router, err := g.newReadRouter(options)
+	router, err := g.newReadRouter(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -71,7 +72,7 @@ func (g *Group) LookupKey(ctx context.Context, key string) (*api.LookupKeyRespon
 // Read returns one page of consecutive records, which is empty at the end of
 // the log. Sideloaded records have no Data; WriteData fetches it.
 func (g *Group) Read(ctx context.Context, fromOffset uint64, options ReadOptions) (*api.ReadResponse, error) {
-	router, err := g.newReadRouter(options)
+	router, err := g.newReadRouter(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +101,7 @@ func (g *Group) requestPage(ctx context.Context, router router, request *api.Rea
 // FindOffset finds the first retained record whose time is at least start, rounded down to a
 // millisecond. Pass the response's Offset to Read, Tail or Subscription.Add.
 func (g *Group) FindOffset(ctx context.Context, start time.Time, options ReadOptions) (*api.FindOffsetResponse, error) {
-	router, err := g.newReadRouter(options)
+	router, err := g.newReadRouter(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -114,9 +115,20 @@ func (g *Group) FindOffset(ctx context.Context, start time.Time, options ReadOpt
 // damaged, the read continues on another. The digest is checked at the end, so
 // after an error destination's contents must be discarded.
 func (g *Group) ReadRecord(ctx context.Context, offset uint64, destination io.Writer, options ReadOptions) (*api.Record, error) {
-	router, err := g.newReadRouter(options)
+	router, err := g.newReadRouter(ctx, options)
 	if err != nil {
 		return nil, err
+	}
+	if g.client.hasLocation() && !options.Follower && options.Address == "" {
+		// The leader confirms the record, and a near replica sends its bytes. Otherwise the request below says why it cannot be read.
+		if page, _ := g.Read(ctx, offset, ReadOptions{MaxRecords: 1}); len(page.GetRecords()) > 0 {
+			record := page.Records[0]
+			if err := g.WriteData(ctx, record, destination); err != nil {
+				return nil, err
+			}
+			record.Data = nil
+			return record, nil
+		}
 	}
 	return g.streamRecord(ctx, offset, destination, options, router)
 }
@@ -125,7 +137,9 @@ func (g *Group) ReadRecord(ctx context.Context, offset uint64, destination io.Wr
 // returned. It streams a sideloaded record as ReadRecord does.
 func (g *Group) WriteData(ctx context.Context, record *api.Record, destination io.Writer) error {
 	if record.Sideloaded {
-		_, err := g.streamRecord(ctx, record.Offset, destination, ReadOptions{Follower: true, MinOffset: record.Offset + 1}, g.newReplicaRouter(true))
+		g.waitForLocations(ctx)
+		options := ReadOptions{Follower: true, MinOffset: record.Offset + 1}
+		_, err := g.streamRecord(ctx, record.Offset, destination, options, downloadRouter{g.newSpreadingRouter(record.Offset)})
 		return err
 	}
 	if err := g.checkDigest(record, api.ComputeDigest(record.Data)); err != nil {
@@ -141,7 +155,7 @@ func (g *Group) streamRecord(ctx context.Context, offset uint64, destination io.
 		request: &api.ReadRecordRequest{Group: g.name, GroupId: g.id, Offset: offset, Consistency: options.getConsistency(), MinOffset: options.MinOffset},
 	}
 	if options.Address == "" {
-		read.fallback = g.newReplicaRouter(false)
+		read.fallback = g.newReplicaRouter()
 	}
 	if err := g.client.retry(ctx, readRouter{read}, read.attempt); err != nil {
 		return nil, err

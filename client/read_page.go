@@ -11,7 +11,7 @@ import (
 func (g *Group) readFromFollowers(ctx context.Context, request *api.ReadRequest, failure *api.Error) (*api.ReadResponse, error) {
 	request = request.CloneVT()
 	request.Consistency, request.MinOffset = api.Consistency_CONSISTENCY_FOLLOWER, failure.NextOffset
-	page, err := g.requestPage(ctx, g.newReplicaRouter(false), request)
+	page, err := g.requestPage(ctx, g.newReplicaRouter(), request)
 	if err == nil {
 		page.FirstOffset = max(page.FirstOffset, failure.FirstOffset)
 	}

@@ -98,47 +98,6 @@ func (r *leaderRouter) mayBeCampaigning(target *node, failure *api.Error) bool {
 		target == r.hintedLeader && time.Since(r.hintTime) < transferElectionTimeout
 }
 
-// replicaRouter sends attempts to any replica of a group.
-type replicaRouter struct {
-	group        *Group
-	replicaIndex int
-	// prefersLeader starts with the leader, which is never behind.
-	prefersLeader bool
-	damagedCount  int
-}
-
-// newReplicaRouter starts every call of one Group on the same replica, so that
-// consecutive follower reads do not go backwards unless that replica fails.
-func (g *Group) newReplicaRouter(prefersLeader bool) *replicaRouter {
-	return &replicaRouter{group: g, replicaIndex: g.replicaSeed, prefersLeader: prefersLeader}
-}
-
-func (r *replicaRouter) chooseNode() *node {
-	route := r.group.route.Load()
-	if r.prefersLeader && route.leader != nil && route.leader.checkUsable() {
-		return route.leader
-	}
-	return chooseUsable(route.replicas, r.replicaIndex)
-}
-
-func (r *replicaRouter) pollStalledAttempt(target *node, _ *stall) bool {
-	return !target.checkLiveness()
-}
-
-func (r *replicaRouter) recordFailure(target *node, failure *api.Error, failingFor time.Duration) *api.Error {
-	replicas := r.group.route.Load().replicas
-	r.prefersLeader = false
-	r.replicaIndex = slices.Index(replicas, target) + 1
-	if failure.Code != api.Code_CODE_DAMAGED {
-		return r.group.checkRoute(failure, failingFor)
-	}
-	// The second round finds a copy that was repaired during the first.
-	if r.damagedCount++; r.damagedCount >= 2*len(replicas) {
-		return failure
-	}
-	return nil
-}
-
 // anyNodeRouter sends attempts to the configured nodes in turn, and to
 // discovered nodes while none of those is usable.
 type anyNodeRouter struct {

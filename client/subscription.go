@@ -15,9 +15,10 @@ const (
 	// eventQueueLength bounds the pages that wait for Receive. Beyond it, flow
 	// control stops the nodes.
 	eventQueueLength = 64
-	// maxLeaderStreamCount is the number of streams from which a subscription
-	// reads from a follower rather than opening another stream to a leader.
-	maxLeaderStreamCount = 4
+	// maxSpreadStreamCount is the number of streams from which a subscription opens another only to a nearer replica.
+	maxSpreadStreamCount = 4
+	// nearerReplicaInterval spaces the searches for replicas that are nearer than the current ones.
+	nearerReplicaInterval = 2 * time.Second
 	// refusalTimeout ends a group that its replicas keep refusing as overloaded. Other
 	// subscriptions can hold a node's capacity for good, so waiting may never help.
 	refusalTimeout = 10 * time.Second
@@ -37,8 +38,8 @@ type Event struct {
 }
 
 // Subscription follows many groups, over one stream to each node that it reads
-// from. If a replica fails, its groups continue on other replicas without a gap
-// or a repeat. A group for which no replica has had capacity for 10 s ends with
+// from. If a replica fails or lags, its groups continue on others without a gap or a repeat.
+// They move to a nearer replica, by Config.LocalAddress and Config.Zone, once that has caught up. A group for which no replica has had capacity for 10 s ends with
 // CODE_OVERLOADED. It is safe for concurrent use.
 type Subscription struct {
 	client   *Client
@@ -111,6 +112,9 @@ func (c *Client) Subscribe() *Subscription {
 		streams: make(map[*node]*subscribeStream),
 	}
 	s.lifetime, s.cancel = context.WithCancel(c.lifetime)
+	if c.hasLocation() {
+		go s.runNearerReplicaSearch()
+	}
 	return s
 }
 
@@ -119,7 +123,7 @@ func (s *Subscription) Add(group *Group, fromOffset uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.remove(group)
-	w := &watch{group: group, nextOffset: fromOffset, router: group.newReplicaRouter(true)}
+	w := &watch{group: group, nextOffset: fromOffset, router: group.newSpreadingRouter(fromOffset)}
 	s.watches[group.id] = w
 	s.attach(w)
 }
@@ -188,7 +192,19 @@ func (s *Subscription) attach(w *watch) {
 	if w.isRemoved.Load() || s.lifetime.Err() != nil {
 		return
 	}
-	target := s.chooseNode(w)
+	if w.group.findPendingLocation() == nil {
+		s.attachTo(w, s.chooseNode(w))
+		return
+	}
+	go func() {
+		w.group.waitForLocations(s.lifetime)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.attach(w)
+	}()
+}
+
+func (s *Subscription) attachTo(w *watch, target *node) {
 	if s.streams[target] == nil {
 		s.streams[target] = startSubscribeStream(s, target)
 	}
@@ -204,9 +220,9 @@ func (w *watch) requestRecords() {
 // chooseNode leaves the choice to the router after a failure, so that attempts visit every replica.
 func (s *Subscription) chooseNode(w *watch) *node {
 	target := w.router.chooseNode()
-	if w.router.prefersLeader && s.streams[target] == nil && len(s.streams) >= maxLeaderStreamCount {
-		for _, replica := range w.group.route.Load().replicas {
-			if s.streams[replica] != nil && replica.checkUsable() {
+	if w.router.rank == 0 && !w.router.prefersLeader && s.streams[target] == nil && len(s.streams) >= maxSpreadStreamCount {
+		for _, replica := range w.router.rankReplicas() {
+			if s.streams[replica] != nil && replica.checkUsable() && s.client.getDistance(replica) <= s.client.getDistance(target) {
 				return replica
 			}
 		}
@@ -222,7 +238,7 @@ func (w *watch) detach() {
 }
 
 // handleEvent runs on the goroutine of source. A group moves to another stream
-// only here and in handleStreamEnd, after its earlier events were queued, which
+// only here, in handleStreamEnd and in applyMoves, after its earlier events were queued, which
 // keeps them in order.
 func (s *Subscription) handleEvent(source *subscribeStream, event *api.SubscribeEvent) {
 	s.mutex.Lock()

@@ -39,9 +39,9 @@ func TestOutdatedTruncatedErrorSubscribesAgain(t *testing.T) {
 }
 
 func TestDamageAtDifferentOffsetsDoesNotEndASubscribedGroup(t *testing.T) {
-	group := &Group{name: "g"}
+	group := &Group{name: "g", client: &Client{}}
 	group.route.Store(&route{replicas: []*node{{}, {}, {}}})
-	w := &watch{group: group, router: group.newReplicaRouter(false)}
+	w := &watch{group: group, router: group.newReplicaRouter()}
 	for offset := range uint64(10) {
 		require.Nil(t, w.router.recordFailure(nil, api.Refusedf(api.Code_CODE_DAMAGED, "offset %d", offset), 0))
 		w.advance(&api.ReadResponse{Records: []*api.Record{{Offset: offset}}})

@@ -16,6 +16,8 @@ type subscribeStream struct {
 	fixedRouter
 	subscription *Subscription
 	wake         chan struct{}
+	// moves is guarded by subscription.mutex.
+	moves []watchMove
 
 	mutex sync.Mutex
 	// unsent holds requests that either only add or only remove, so their order is unambiguous.
@@ -82,6 +84,7 @@ func (s *subscribeStream) run(ctx context.Context, target *node) error {
 		for _, event := range response.Events {
 			s.subscription.handleEvent(s, event)
 		}
+		s.subscription.applyMoves(s)
 	}
 }
 

@@ -44,7 +44,10 @@ func (o *globalOptions) newClient(dialOptions ...grpc.DialOption) (*client.Clien
 			return nil, fmt.Errorf("invalid --addr, expected HOST:PORT: %w", err)
 		}
 	}
-	config := client.Config{Addresses: o.addresses, LocalAddress: o.addresses[0], ClusterID: o.clusterID, DialOptions: dialOptions}
+	config := client.Config{Addresses: o.addresses, Zone: o.zone, ClusterID: o.clusterID, DialOptions: dialOptions}
+	if o.isFirstAddressLocal {
+		config.LocalAddress = o.addresses[0]
+	}
 	if o.certDirectory != "" {
 		credentials, err := security.LoadClientCredentials(o.certDirectory, o.certName)
 		if err != nil {

@@ -17,13 +17,16 @@ const (
 // --json; addClientFlags adds the others.
 type globalOptions struct {
 	// args is the command line, without the program.
-	args          []string
-	json          bool
-	addresses     []string
-	clusterID     uint64
-	timeout       time.Duration
-	certDirectory string
-	certName      string
+	args      []string
+	json      bool
+	addresses []string
+	clusterID uint64
+	zone      string
+	// isFirstAddressLocal makes the first of addresses the client's Config.LocalAddress.
+	isFirstAddressLocal bool
+	timeout             time.Duration
+	certDirectory       string
+	certName            string
 }
 
 // addClientFlags adds the flags that locate a cluster to command and its subcommands.
@@ -34,6 +37,7 @@ func (o *globalOptions) addClientFlags(command *cobra.Command) *cobra.Command {
 		o.clusterID, err = api.ParseClusterID(text)
 		return err
 	})
+	flags.StringVar(&o.zone, "zone", "", "subscriptions, downloads and follower reads prefer the nodes in this `zone`")
 	flags.DurationVar(&o.timeout, "timeout", defaultTimeout, "fail when a request makes no progress for this long")
 	flags.StringVar(&o.certDirectory, "cert-dir", "", "`directory` of the TLS certificates; without it the connection is not encrypted")
 	flags.StringVar(&o.certName, "cert-name", "admin", "`name` of the client certificate in --cert-dir")

@@ -42,6 +42,7 @@ func newReadCommand(options *globalOptions) *cobra.Command {
 			if !command.Flags().Changed("count") {
 				flags.maxCount = math.MaxUint64
 			}
+			options.isFirstAddressLocal = flags.link
 			return options.runOnGroup(command, args[0], func(ctx context.Context, s *session, group *client.Group) error {
 				return runRead(ctx, s, group, flags)
 			})

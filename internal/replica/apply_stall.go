@@ -2,16 +2,16 @@ package replica
 
 import "github.com/milvale/sidelog/api"
 
-// applyStallTicks is how long a follower may apply nothing that its leader has committed before it fails its watchers.
+// applyStallTicks is how long a follower may lack an entry that its leader has committed before it fails its watchers.
 const applyStallTicks = 50
 
-// applyStall finds a follower that has a leader and still cannot advance, for example because its
+// applyStall finds a follower that has a leader and still cannot advance or keep up, for example because its
 // acknowledgements are lost or a side file's write hangs. Its tails would otherwise look idle.
 type applyStall struct {
 	// leaderCommit is the highest commit index that a leader has sent.
 	leaderCommit uint64
-	// stalledTicks counts the ticks since the replica applied appliedIndex.
-	appliedIndex uint64
+	// stalledTicks counts the ticks since awaitedIndex became leaderCommit.
+	awaitedIndex uint64
 	stalledTicks int
 }
 
@@ -35,11 +35,11 @@ func (s *applyStall) tick(r *replica) bool {
 		r.notifyWatchers(api.Refusedf(api.Code_CODE_UNAVAILABLE, "the leader of group %s cannot connect to %s", r.getTarget(), r.set.getOwnAddress()))
 	}
 	isBehind := r.leader == nil && r.applied.Index < s.leaderCommit
-	if !isBehind || s.appliedIndex != r.applied.Index {
-		s.appliedIndex, s.stalledTicks = r.applied.Index, 0
+	if !isBehind || r.applied.Index >= s.awaitedIndex {
+		s.awaitedIndex, s.stalledTicks = s.leaderCommit, 0
 	} else if s.stalledTicks++; s.stalledTicks >= applyStallTicks && len(r.watchers) > 0 {
-		r.notifyWatchers(api.Refusedf(api.Code_CODE_UNAVAILABLE, "the replica of group %s on %s has not advanced from entry %d, and its leader has committed entry %d",
-			r.getTarget(), r.set.getOwnAddress(), s.appliedIndex, s.leaderCommit))
+		r.notifyWatchers(api.Refusedf(api.Code_CODE_UNAVAILABLE, "the replica of group %s on %s lags at entry %d, and its leader has committed entry %d",
+			r.getTarget(), r.set.getOwnAddress(), r.applied.Index, s.leaderCommit))
 	}
 	return isBehind && len(r.watchers) > 0
 }

@@ -94,6 +94,21 @@ func TestWatcherIsNotifiedOfItsRecordOrOfALostLeader(t *testing.T) {
 	})
 }
 
+func TestFollowerThatAdvancesTooSlowlyFailsItsWatchers(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		s.node3.areFetchesSuspended = true
+		s.dropAllButHeartbeats(s.node3)
+		s.commitAppend(s.node1)
+		s.commitOperation(s.node1, s.newImport(), s.node1, s.node2)
+		first, second := s.watchOffset(s.node3, 0), s.watchOffset(s.node3, 1)
+		s.runFor(3 * time.Second)
+		s.network.shouldDrop = nil
+		s.runFor(4 * time.Second)
+		require.Equal(t, &answer[struct{}]{isSet: true}, first)
+		require.Equal(t, api.Code_CODE_UNAVAILABLE, second.err.GetCode())
+	})
+}
+
 // Under load a leader delays the announcement of commits to followers without readers.
 func TestFollowersLearnTheLastCommitOfABurst(t *testing.T) {
 	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
