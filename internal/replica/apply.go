@@ -16,9 +16,13 @@ const (
 	checkpointBytes      = 4 << 20
 )
 
+// checkpointPosition is the part of a logstore.Position that decides when the next checkpoint is due.
+type checkpointPosition struct{ index, inlineBytes uint64 }
+
 func (r *replica) loadCheckpoint(checkpoint *pb.Checkpoint) {
-	r.state, r.latestDescriptor = checkpoint.State, checkpoint.LatestGroup
-	r.producers.updateResultCount(r.state)
+	r.state.load(checkpoint.State)
+	r.latestDescriptor = checkpoint.LatestGroup
+	r.producers.updateResultCount(&r.state)
 	r.setDescriptors(checkpoint.Descriptors)
 	r.publishDescriptor()
 	r.hasCheckpointedTotals = checkpoint.Applied != nil || checkpoint.AppliedIndex == r.log.GetBase().Index
@@ -30,11 +34,11 @@ func (r *replica) loadCheckpoint(checkpoint *pb.Checkpoint) {
 
 // takeCheckpoint returns a checkpoint that the caller must save at once.
 func (r *replica) takeCheckpoint() *pb.Checkpoint {
-	r.checkpointed = r.applied
-	r.producers.updateResultCount(r.state)
-	checkpoint := &pb.Checkpoint{AppliedIndex: r.applied.Index, State: r.state, Descriptors: r.descriptors, LatestGroup: r.latestDescriptor}
+	r.checkpointed = checkpointPosition{r.applied.Index, r.applied.InlineBytes}
+	r.producers.updateResultCount(&r.state)
+	checkpoint := &pb.Checkpoint{AppliedIndex: r.applied.Index, State: r.state.toProto(), Descriptors: r.descriptors, LatestGroup: r.latestDescriptor}
 	// With the applied position, a start does not depend on the applied entry, which may have no intact copy.
-	if r.hasCheckpointedTotals = !r.damage.lacksAppliedTotals; r.hasCheckpointedTotals {
+	if r.hasCheckpointedTotals = !r.getRare().damage.lacksAppliedTotals; r.hasCheckpointedTotals {
 		checkpoint.Applied = r.applied.ToProto()
 	}
 	return checkpoint
@@ -93,7 +97,7 @@ func (r *replica) applyThrough(last uint64) bool {
 		}
 		r.truncate(truncation)
 	}
-	if r.applied.Index-r.checkpointed.Index >= checkpointEntryCount || r.applied.InlineBytes-r.checkpointed.InlineBytes >= checkpointBytes {
+	if r.applied.Index-r.checkpointed.index >= checkpointEntryCount || r.applied.InlineBytes-r.checkpointed.inlineBytes >= checkpointBytes {
 		r.log.SaveCheckpoint(r.takeCheckpoint())
 	}
 	r.evictApplied(sizeBytes)
@@ -115,18 +119,18 @@ func (r *replica) applyEntry(entry *logstore.Entry) {
 	if entry.Index > r.state.Index {
 		r.state.Index = entry.Index
 		if token := entry.Body.LeaderToken; token != 0 {
-			applyLeaderToken(r.state, token)
+			applyLeaderToken(&r.state, token)
 		}
 		for _, batch := range entry.Body.Batches {
-			r.storeKeys(applyBatch(r.state, batch, entry.Index, entry.Term, getEntryTime(&entry.Body)))
+			r.storeKeys(applyBatch(&r.state, batch, entry.Index, entry.Term, getEntryTime(&entry.Body)))
 		}
 		if step := entry.Body.Command.GetRestore(); step != nil {
-			r.storeKeys(applyRestore(r.state, step, entry.Index, entry.Term))
+			r.storeKeys(applyRestore(&r.state, step, entry.Index, entry.Term))
 		} else if added := entry.Body.Command.GetAddImportId(); added != nil {
-			r.storeKeys(applyKeyRecords(r.state, added.Keys, entry.Index, entry.Term))
+			r.storeKeys(applyKeyRecords(&r.state, added.Keys, entry.Index, entry.Term))
 		} else if entry.Body.Command != nil {
 			// The clone does not keep the entry's memory alive.
-			applyCommand(r.state, entry.Body.Command.CloneVT(), entry.Index)
+			applyCommand(&r.state, entry.Body.Command.CloneVT(), entry.Index)
 		}
 	}
 	r.decideProposals(entry)
@@ -147,7 +151,7 @@ func (r *replica) truncate(truncation *pb.Truncation) {
 		checkpoint.Descriptors = checkpoint.Descriptors[1:]
 	}
 	if r.checkRead(r.log.Truncate(truncation, checkpoint)) {
-		r.descriptors = checkpoint.Descriptors
+		r.setDescriptors(checkpoint.Descriptors)
 	} else {
 		// Nothing was saved. The next entry or heartbeat repeats the truncation.
 		r.checkpointed, r.hasCheckpointedTotals = checkpointed, false

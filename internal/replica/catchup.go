@@ -221,12 +221,12 @@ func (c *catchUp) postponeDamagedPiece(r *replica) {
 	c.releaseUnreadPiece(r)
 	c.damagedReadCount++
 	c.retryTick = r.set.tickCount + damagedPieceRetryTicks
-	if c.damagedReadCount < maxDamagedReadCount || r.damage.transferredIndex == index || r.leader.transferee != 0 {
+	if c.damagedReadCount < maxDamagedReadCount || r.getRare().damage.transferredIndex == index || r.leader.transferee != 0 {
 		return
 	}
 	for i := range r.leader.followers {
 		if f := &r.leader.followers[i]; !f.isLearner && r.raft.GetMatch(f.replicaID) >= index && r.isCaughtUp(f) {
-			r.damage.transferredIndex = index
+			r.editRare().damage.transferredIndex = index
 			r.transferLeader(f)
 			return
 		}

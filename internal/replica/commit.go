@@ -28,6 +28,9 @@ func (r *replica) announceCommit(isTick bool) {
 // log it is a keepalive and needs no response, which makes an idle group cheap. A
 // follower in a later term still responds, and so deposes this leader.
 func (r *replica) sweepLeader() {
+	if len(r.leader.barriers) == 0 {
+		r.leader.barriers = nil
+	}
 	lastIndex, needsRaft := r.log.GetLast().Index, false
 	for i := range r.leader.followers {
 		f := &r.leader.followers[i]

@@ -57,7 +57,7 @@ func (r *replica) failPendingAppends() {
 	const format = "append to group %s was not confirmed by a majority in time"
 	leader := r.leader
 	refusal := api.Refusedf(api.Code_CODE_TIMEOUT, format, r.getTarget())
-	r.proposed = r.failAppends(r.proposed, api.Unknownf(api.Code_CODE_TIMEOUT, format, r.getTarget()))
+	r.failProposals(new(r.proposed.takeAppends()), api.Unknownf(api.Code_CODE_TIMEOUT, format, r.getTarget()))
 	for _, b := range leader.barriers {
 		if b.isAppend {
 			b.done(refusal)
@@ -66,18 +66,8 @@ func (r *replica) failPendingAppends() {
 	leader.barriers = slices.DeleteFunc(leader.barriers, func(b barrier) bool { return b.isAppend })
 	// Only until the first entry of the term is applied does the queue wait for a commit.
 	if leader.tail == nil {
-		leader.queue = r.failAppends(leader.queue, refusal)
+		r.failProposals(new(leader.queue.takeAppends()), refusal)
 	}
-}
-
-// failAppends returns the proposals that are not appends.
-func (r *replica) failAppends(proposals []*proposal, err *api.Error) []*proposal {
-	for _, p := range proposals {
-		if p.isAppend() {
-			r.finishProposal(p, err)
-		}
-	}
-	return slices.DeleteFunc(proposals, (*proposal).isAppend)
 }
 
 func (p *proposal) isAppend() bool {

@@ -231,13 +231,16 @@ func (r *replica) campaign() {
 // canCampaign excludes a replica that, as leader, could not supply one of its unapplied entries or uncommitted payloads.
 func (r *replica) canCampaign() bool {
 	member := r.getDescriptor().FindReplica(r.id)
-	return r.halt == nil && member != nil && !member.Learner && !r.damage.isDroppingEntries &&
+	return r.halt == nil && member != nil && !member.Learner && !r.getRare().damage.isDroppingEntries &&
 		!r.isCampaignForbidden() && !r.hasDamagedUnappliedEntry() && !r.recheckDamagedPayloads()
 }
 
-// recheckDamagedPayloads removes from damagedIndexes the entries that have committed, are gone or have an intact payload.
+// recheckDamagedPayloads removes from damageState.payloadIndexes the entries that have committed, are gone or have an intact payload.
 func (r *replica) recheckDamagedPayloads() (hasDamage bool) {
-	r.damagedIndexes = slices.DeleteFunc(r.damagedIndexes, func(index uint64) bool {
+	if r.rare == nil {
+		return false
+	}
+	r.rare.damage.payloadIndexes = slices.DeleteFunc(r.rare.damage.payloadIndexes, func(index uint64) bool {
 		if index <= r.raft.GetCommit() || index > r.log.GetLast().Index {
 			return true
 		}
@@ -248,7 +251,7 @@ func (r *replica) recheckDamagedPayloads() (hasDamage bool) {
 		r.markDirty() // Releases the hold.
 		return entry.Body.Payload == nil || r.log.HoldPayload(entry.Body.Payload)
 	})
-	return len(r.damagedIndexes) > 0
+	return len(r.getRare().damage.payloadIndexes) > 0
 }
 
 func (r *replica) sweepFollower() {

@@ -13,7 +13,7 @@ const (
 
 // ListEntryKeys returns the key records that applying entry stores. Their sequences count from 1.
 func ListEntryKeys(entry *logstore.Entry) (records []*pb.KeyRecord) {
-	state, offset := &pb.GroupState{TimeUnixMs: entry.Body.TimeUnixMs}, entry.NextOffset-entry.CountRecords()
+	state, offset := &groupState{GroupState: pb.GroupState{TimeUnixMs: entry.Body.TimeUnixMs}}, entry.NextOffset-entry.CountRecords()
 	for _, batch := range entry.Body.Batches {
 		if len(batch.KeyHash) > 0 {
 			records = append(records, applyKey(state, batch, offset, entry.Index, entry.Term)...)

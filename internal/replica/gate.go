@@ -152,7 +152,7 @@ func (r *replica) receiveTruncationPoint(envelope *Envelope) {
 	if beforeOffset := min(envelope.FirstOffset, r.applied.NextOffset); beforeOffset > r.log.GetFirstOffset() && !hasEntry {
 		r.truncate(&pb.Truncation{BeforeOffset: beforeOffset, ThroughIndex: min(envelope.TruncatedIndex, r.applied.Index)})
 	}
-	r.gate.fetches.dropFetches(r.log, envelope.TruncatedIndex)
+	r.gate.fetches.dropFetches(&r.log, envelope.TruncatedIndex)
 	// The refused entry is gone, so the replica needs a snapshot.
 	if r.gate.blockedIndex != 0 && r.gate.blockedIndex <= envelope.TruncatedIndex {
 		r.requestProbe()

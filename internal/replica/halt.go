@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
-	"slices"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
@@ -109,7 +108,7 @@ func (r *replica) resumeApply() {
 	// Raft may have accepted a snapshot in this turn. An earlier membership change must not alter its configuration.
 	r.drainReady()
 	halt := r.halt
-	if halt == nil || (r.damage.lacksAppliedTotals && !r.loadAppliedPosition(r.applied.Index)) {
+	if halt == nil || (r.getRare().damage.lacksAppliedTotals && !r.loadAppliedPosition(r.applied.Index)) {
 		return
 	}
 	r.markDirty()
@@ -198,15 +197,15 @@ func (r *replica) haltOnPanic() {
 	}
 }
 
-// abandonProposals fails every proposal as unknown: a panic may have left a proposed one in the queue.
+// abandonProposals fails every proposal that may be in an entry as unknown. A panic may have left one in the sequencer.
 func (r *replica) abandonProposals() {
-	if r.set.sequencer.replica == r {
-		r.set.sequencer = sequencer{}
-	}
-	if r.leader != nil {
-		r.proposed, r.leader.queue = slices.Concat(r.proposed, r.leader.queue), nil
-	}
 	r.failProposed("the replica halted")
+	if s := &r.set.sequencer; s.replica == r {
+		for _, p := range s.taken {
+			r.finishProposal(p, r.newUnknownError("the replica halted"))
+		}
+		*s = sequencer{}
+	}
 }
 
 // scheduleReload replaces a closed replica with its durable state, once its submitted writes are part of that.
@@ -221,7 +220,8 @@ func (r *replica) scheduleReload() {
 			s.Logger.Error("cannot reload a halted replica", "group_id", groupID, "error", err)
 			return
 		}
-		next := &replica{set: s, id: r.id, log: stored.Log, published: r.published, position: r.position, counted: r.counted}
+		next := &replica{set: s, id: r.id, log: *stored.Log, position: r.position, counted: r.counted}
+		next.published = r.published
 		next.halt = &haltState{cause: r.halt.cause, retryTick: r.halt.retryTick, isVoteOnly: true}
 		s.replicas[groupID], s.ordered[r.position] = next, next
 		next.start(stored.Checkpoint)

@@ -107,7 +107,7 @@ func (h *benchmarkHost) restartSet() {
 	config.Host = h
 	h.set = NewSet(config)
 	for _, r := range former.ordered {
-		h.set.LoadReplica(logstore.StoredReplica{Log: r.log, Checkpoint: r.takeCheckpoint()})
+		h.set.LoadReplica(logstore.StoredReplica{Log: &r.log, Checkpoint: r.takeCheckpoint()})
 	}
 	clear(h.sentCounts[:])
 }

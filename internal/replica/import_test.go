@@ -17,7 +17,7 @@ import (
 
 // importLog is a key table in memory, and all records of each job.
 type importLog struct {
-	state       pb.GroupState
+	state       groupState
 	keys        logstore.PendingKeys
 	records     map[string][]importer.Record
 	scanMarks   map[scanKey]uint64
@@ -260,7 +260,7 @@ func TestRecordOfClusterVersion1OutlastsALaterOneWithItsKey(t *testing.T) {
 func TestBatchOfReleaseA8ff57ebStoresTheSameRecords(t *testing.T) {
 	file := &api.ImportFile{Name: []byte("p"), Source: []byte("/p"), EntryFingerprint: 7, CorrectsOffset: new(uint64(2)), OriginalOffset: new(uint64(1))}
 	batch, hashes := &pb.Batch{KeyHash: HashKey("key"), JobId: "job", ImportFile: file}, [][]byte{}
-	for _, record := range applyKey(&pb.GroupState{}, batch, 3, 1, 1) {
+	for _, record := range applyKey(&groupState{}, batch, 3, 1, 1) {
 		hashes = append(hashes, record.KeyHash)
 	}
 	require.Equal(t, [][]byte{

@@ -187,13 +187,13 @@ func getKeyedRequest(p *proposal) keyedRequest {
 }
 
 // countReadyProposals returns the length of the queue's prefix that can be sequenced without a read of the store.
-func (k *keyReader) countReadyProposals(queue []*proposal) int {
+func (k *keyReader) countReadyProposals(queue *proposalList) int {
 	keys := &k.queue
 	if keys.read != nil && !keys.isFinished {
 		return 0
 	}
-	count := keys.proposalCount
-	for count < len(queue) && getKeyedRequest(queue[count]) == nil {
+	count := 0
+	for p := queue.first; p != nil && (count < keys.proposalCount || getKeyedRequest(p) == nil); p = p.next {
 		count++
 	}
 	return count
@@ -201,24 +201,24 @@ func (k *keyReader) countReadyProposals(queue []*proposal) int {
 
 // readQueueKeys ends the finished read, and starts one for the proposals that are still queued.
 func (k *keyReader) readQueueKeys(r *replica) {
-	proposals := r.leader.queue
 	if keys := &k.queue; keys.isFinished {
 		k.dropRead(keys.read)
 		*keys = queueKeys{}
 	}
-	if len(proposals) == 0 || k.queue.read != nil {
+	if r.leader.queue.isEmpty() || k.queue.read != nil {
 		return
 	}
 	read := &KeyRead{done: func(*api.Error) {
 		k.queue.isFinished = true
 		r.markDirty()
 	}}
-	for _, p := range proposals {
+	k.queue = queueKeys{read: read}
+	for p := range r.leader.queue.all() {
+		k.queue.proposalCount++
 		if keyed := getKeyedRequest(p); keyed != nil {
 			read.queries = append(read.queries, keyed.makeKeyQuery(r))
 		}
 	}
-	k.queue = queueKeys{read: read, proposalCount: len(proposals)}
 	k.startRead(r, read)
 }
 

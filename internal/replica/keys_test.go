@@ -11,7 +11,7 @@ import (
 
 func TestPinnedKeysAreLimitedForTheirLifetime(t *testing.T) {
 	const startDay = 20_000
-	state := &pb.GroupState{TimeUnixMs: (startDay + 1) * day.Milliseconds(), PinnedCounts: []*pb.DailyCount{{Day: startDay, Count: maxPinnedCount - 2}}}
+	state := &groupState{GroupState: pb.GroupState{TimeUnixMs: (startDay + 1) * day.Milliseconds(), PinnedCounts: []*pb.DailyCount{{Day: startDay, Count: maxPinnedCount - 2}}}}
 	for _, batch := range []*pb.Batch{
 		{RecordCount: 1},
 		{RecordCount: 1, ImportFile: &api.ImportFile{}},

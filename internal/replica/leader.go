@@ -20,7 +20,7 @@ const (
 type leaderState struct {
 	// tail is the state after every proposed entry. It is nil until the leader
 	// has applied an entry of its own term, and with it all earlier entries.
-	tail *pb.GroupState
+	tail *groupState
 	// tailKeys holds the key records of the entries that are proposed but not applied.
 	tailKeys  logstore.PendingKeys
 	lastIndex uint64
@@ -29,7 +29,7 @@ type leaderState struct {
 	// tickedIndex is the log's last index at the last tick.
 	tickedIndex uint64
 	// queue holds the proposals that are not sequenced yet.
-	queue []*proposal
+	queue proposalList
 	// laggingAppends holds the payloads that will be refused with ErrReplicasLagging.
 	laggingAppends []*Append
 	keys           keyReader
@@ -56,6 +56,10 @@ type leaderState struct {
 	load        leaderLoad
 	// isWakeQueued means that the replica is in wakeQueue.leaders.
 	isWakeQueued bool
+
+	// These fields are the memory of tail, and of followers in a group of three.
+	firstFollowers [2]follower
+	tailStorage    groupState
 }
 
 // follower holds what decides when a leader ticks for another member, and whether it counts as caught up.
@@ -86,7 +90,8 @@ func (r *replica) startLeading() {
 }
 
 func (r *replica) startSequencing() {
-	r.leader.tail, r.leader.lastIndex = r.state.CloneVT(), r.applied.Index
+	r.leader.tailStorage.load(r.state.toProto())
+	r.leader.tail, r.leader.lastIndex = &r.leader.tailStorage, r.applied.Index
 }
 
 // updateFollowers aligns the followers with the applied configuration.
@@ -103,7 +108,7 @@ func (r *replica) updateFollowers() {
 		current.member = member
 		followers = append(followers, current)
 	}
-	r.leader.followers = followers
+	r.leader.followers = append(r.leader.firstFollowers[:0], followers...)
 	r.activate()
 }
 
@@ -139,9 +144,7 @@ func (r *replica) stopLeading(refusal *api.Error) {
 	}
 	r.leader.catchUps.stopCatchUps(r)
 	r.leader = nil
-	for _, p := range leader.queue {
-		r.finishProposal(p, refusal)
-	}
+	r.failProposals(&leader.queue, refusal)
 	for _, a := range leader.laggingAppends {
 		r.finishProposal(&a.proposal, refusal)
 	}
@@ -155,7 +158,7 @@ func (r *replica) stopLeading(refusal *api.Error) {
 	if r.set.Host.GetStore(r.set.StoreID).Stalled {
 		expirationTick = r.set.tickCount // It cannot apply the entries, so waiting would only delay the retries.
 	}
-	for _, p := range r.proposed {
+	for p := range r.proposed.all() {
 		p.expirationTick = expirationTick
 	}
 }

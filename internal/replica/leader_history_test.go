@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/milvale/sidelog/internal/pb"
 )
 
 func TestLeaderHistoryIsBoundedAndOrdered(t *testing.T) {
-	state := &pb.GroupState{}
+	state := &groupState{}
 	for ; state.NextOffset < maxLeaderTokenCount+2; state.NextOffset++ {
 		applyLeaderToken(state, uint32(state.NextOffset)+100)
 	}

@@ -31,6 +31,7 @@ type request interface {
 // proposal is the state of a request. It is in leaderState.queue until it is sequenced, and then in replica.proposed until it is applied.
 type proposal struct {
 	request   request
+	next      *proposal
 	sizeBytes int
 	// index and term locate the entry, once it is proposed.
 	index, term           uint64
@@ -54,14 +55,14 @@ func (s *Set) enqueueProposal(target Target, p *proposal) {
 	}
 	r.pendingBytes += p.sizeBytes
 	s.pendingBytes += p.sizeBytes
-	r.leader.queue = append(r.leader.queue, p)
+	r.leader.queue.push(p)
 	r.markDirty()
 	if r.leader.tail == nil {
 		r.activate() // commitStall needs ticks.
 	}
 }
 
-// finishProposal completes p unless p.isFinished, because after a panic a finished proposal may still be in a queue.
+// finishProposal completes p unless p.isFinished, because after a panic a finished proposal may still be in the sequencer or in a barrier.
 func (r *replica) finishProposal(p *proposal, err *api.Error) {
 	if p.isFinished {
 		return
@@ -77,8 +78,12 @@ func (r *replica) finishProposal(p *proposal, err *api.Error) {
 // never enters the log and applying an entry cannot fail.
 type sequencer struct {
 	*replica
-	tail *pb.GroupState
+	tail *groupState
 	now  entryTime
+	// producer is that of the Append which is being sequenced, as tail has it.
+	producer producer
+	// taken holds the proposals that are being sequenced, so that a panic can fail them.
+	taken []*proposal
 	// entry is being filled with the proposals in entryProposals.
 	entry          pb.Entry
 	entryBytes     int
@@ -91,10 +96,10 @@ type sequencer struct {
 
 func (r *replica) proposeQueued() {
 	leader := r.leader
-	if len(leader.queue) == 0 || leader.tail == nil || leader.transferee != 0 {
+	if leader.queue.isEmpty() || leader.tail == nil || leader.transferee != 0 {
 		return
 	}
-	if count := r.leader.keys.countReadyProposals(r.leader.queue); count > 0 {
+	if count := r.leader.keys.countReadyProposals(&leader.queue); count > 0 {
 		r.sequenceProposals(count)
 	}
 	r.leader.keys.readQueueKeys(r)
@@ -106,7 +111,10 @@ func (r *replica) sequenceProposals(count int) {
 	now, hasTime := r.chooseEntryTime()
 	s.replica, s.tail, s.now, s.sequencedBytes, s.requiredPriority = r, leader.tail, now, 0, priorityDead
 	hasQuorum := hasTime && r.members.hasLiveQuorum(r.set.Host)
-	for _, p := range leader.queue[:count] {
+	for range count {
+		s.taken = append(s.taken, leader.queue.pop())
+	}
+	for _, p := range s.taken {
 		if hasQuorum {
 			p.request.sequence(s, p)
 		} else {
@@ -114,7 +122,7 @@ func (r *replica) sequenceProposals(count int) {
 		}
 	}
 	s.proposeEntry()
-	leader.queue = slices.Delete(leader.queue, 0, count)
+	s.taken = slices.Delete(s.taken, 0, count)
 	if s.requiredPriority != priorityDead {
 		r.transferLeadershipIfDegraded(s.requiredPriority)
 	}
@@ -157,7 +165,7 @@ func (s *sequencer) recordProposed(err error) {
 			continue
 		}
 		p.index, p.term = s.leader.lastIndex, s.raft.GetTerm()
-		s.proposed = append(s.proposed, p)
+		s.proposed.push(p)
 	}
 	clear(s.entryProposals)
 	s.entryProposals = s.entryProposals[:0]
@@ -180,42 +188,46 @@ func (s *sequencer) answerWhenCommitted(p *proposal, answer *api.Error) {
 	s.leader.barriers[len(s.leader.barriers)-1].isAppend = p.isAppend()
 }
 
-// decideProposals advances decidedCount over the proposals at or below entry.Index, and those of
-// earlier terms than entry.Term. Only those with the entry's index and term were applied.
+// decideProposals moves the proposals at or below entry.Index, and those of earlier terms
+// than entry.Term, to r.decided. Only those with the entry's index and term were applied.
 func (r *replica) decideProposals(entry *logstore.Entry) {
-	for ; r.decidedCount < len(r.proposed); r.decidedCount++ {
-		p := r.proposed[r.decidedCount]
-		if p.index > entry.Index && p.term >= entry.Term {
-			return
-		}
+	for p := r.proposed.first; p != nil && (p.index <= entry.Index || p.term < entry.Term); p = r.proposed.first {
 		p.isApplied = p.index == entry.Index && p.term == entry.Term
+		r.decided.push(r.proposed.pop())
 	}
 }
 
-// finishDecidedProposals answers the first decidedCount proposals. It must follow the truncation
-// in applyThrough, so that a truncation has taken effect here when it is acknowledged.
+// finishDecidedProposals answers r.decided. It must follow the truncation in
+// applyThrough, so that a truncation has taken effect here when it is acknowledged.
 func (r *replica) finishDecidedProposals() {
-	for _, p := range r.proposed[:r.decidedCount] {
+	for p := r.decided.pop(); p != nil; p = r.decided.pop() {
 		if p.isApplied {
 			r.finishProposal(p, nil)
 		} else {
 			r.finishProposal(p, r.newUnknownError("another node became the leader"))
 		}
 	}
-	r.proposed, r.decidedCount = slices.Delete(r.proposed, 0, r.decidedCount), 0
 }
 
 func (r *replica) expireProposals() {
-	if len(r.proposed) > 0 && r.set.tickCount >= r.proposed[0].expirationTick {
+	if !r.proposed.isEmpty() && r.set.tickCount >= r.proposed.first.expirationTick {
 		r.failProposed("the node lost the leadership")
 	}
 }
 
 func (r *replica) failProposed(cause string) {
-	for _, p := range r.proposed {
-		r.finishProposal(p, r.newUnknownError(cause))
+	if !r.decided.isEmpty() || !r.proposed.isEmpty() {
+		err := r.newUnknownError(cause)
+		r.failProposals(&r.decided, err)
+		r.failProposals(&r.proposed, err)
 	}
-	r.proposed = nil
+}
+
+// failProposals empties list.
+func (r *replica) failProposals(list *proposalList, err *api.Error) {
+	for p := list.pop(); p != nil; p = list.pop() {
+		r.finishProposal(p, err)
+	}
 }
 
 func (r *replica) newUnknownError(cause string) *api.Error {

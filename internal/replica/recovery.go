@@ -21,11 +21,11 @@ func (s *Set) DescribeCopy(groupID uint64, done func(*pb.LogCopy, *api.Error)) {
 	r.runIsolated(r.process)
 	r.runIsolated(r.dropBlockedEntries)
 	r.runIsolated(func() {
-		described = r.log.DescribeCopy(&pb.Checkpoint{State: r.state.CloneVT(), Descriptors: r.descriptors})
+		described = r.log.DescribeCopy(&pb.Checkpoint{State: r.state.toProto(), Descriptors: r.descriptors})
 	})
-	dropCount := r.damage.dropCount
+	dropCount := r.getRare().damage.dropCount
 	s.submit(logstore.NewBarrier(groupID), writeCallback(func() {
-		if r.damage.dropCount != dropCount {
+		if r.getRare().damage.dropCount != dropCount {
 			s.DescribeCopy(groupID, done) // described includes dropped entries.
 		} else if described != nil {
 			done(described, nil)

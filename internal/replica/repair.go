@@ -52,7 +52,7 @@ func (r *replica) enterTerm(term uint64) bool {
 // canReplacePrefix reports whether damage or a halt blocks the replica, and a snapshot at base covers entries that it has yet to apply.
 func (r *replica) canReplacePrefix(base *pb.Position) bool {
 	isBlocked := r.hasDamagedUnappliedEntry() || (r.halt != nil && !r.halt.isVoteOnly)
-	isUseful := (isBlocked && base.Index > r.applied.Index) || (r.damage.lacksAppliedTotals && base.Index >= r.applied.Index)
+	isUseful := (isBlocked && base.Index > r.applied.Index) || (r.getRare().damage.lacksAppliedTotals && base.Index >= r.applied.Index)
 	return isUseful && r.leader == nil && r.getEntryID(base.Index).term == base.Term
 }
 
@@ -63,9 +63,9 @@ func (r *replica) receiveRepairSnapshot(fromStore uint64, envelope *Envelope) {
 	if snapshot == nil || !r.canReplacePrefix(snapshot.Base) || !r.set.admitSnapshot(fromStore, envelope, snapshot) {
 		return
 	}
-	r.damage.isReplacingPrefix = true
+	r.editRare().damage.isReplacingPrefix = true
 	r.waitForWrites(func() {
-		r.damage.isReplacingPrefix = false
+		r.editRare().damage.isReplacingPrefix = false
 		r.runIsolated(func() { r.replacePrefix(snapshot) })
 	})
 }

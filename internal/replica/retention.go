@@ -2,7 +2,6 @@ package replica
 
 import (
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
@@ -30,13 +29,13 @@ func (s *sequencer) isRetentionCurrent() bool {
 }
 
 // isRetentionInEffect reports whether a command that sets retention changes nothing in state.
-func isRetentionInEffect(state *pb.GroupState, retention *api.Retention) bool {
+func isRetentionInEffect(state *groupState, retention *api.Retention) bool {
 	return state.RetentionSuspensionIndex == 0 && (retention.EqualVT(state.Retention) || (retention.UseClusterDefault && state.Retention == nil))
 }
 
 // isRetentionSuspended is false for a retention that would truncate nothing anyway.
 func (r *replica) isRetentionSuspended() bool {
-	return r.state.RetentionSuspensionIndex != 0 && r.getRetention(r.state).IsTruncating()
+	return r.state.RetentionSuspensionIndex != 0 && r.getRetention(&r.state).IsTruncating()
 }
 
 // checkByteLimit compares max_bytes with the stored total, or with the append alone under drop_oldest.

@@ -26,7 +26,7 @@ func (s *Set) OpenSnapshot(request *pb.SnapshotRequest, done func(*SnapshotSourc
 		done(nil, err)
 		return
 	}
-	source := &SnapshotSource{store: s.Store, groupID: request.GroupId, state: r.state.CloneVT(), sentSequence: request.AfterSequence}
+	source := &SnapshotSource{store: s.Store, groupID: request.GroupId, state: r.state.toProto(), sentSequence: request.AfterSequence}
 	r.waitForWrites(func() { done(source, nil) })
 }
 

@@ -1,8 +1,8 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
-	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -13,13 +13,32 @@ import (
 // fail: the leader made every check before it proposed. Cursors, Snapshot and
 // Retention are replaced, never modified, because views share them.
 
-const (
-	maxProducerCount   = 1024
-	producerExpiration = time.Hour
-)
+// groupState is a pb.GroupState in the memory of its replica. It must not be copied, and only toProto returns all of it.
+type groupState struct {
+	// Producers replaces the embedded field, which stays nil.
+	Producers producerTable
+	// firstProducer is the array of Producers in a group with one writer.
+	firstProducer [1]producer
+	pb.GroupState
+}
+
+// load replaces state with a copy of stored.
+func (state *groupState) load(stored *pb.GroupState) {
+	encoded, err := stored.MarshalVT()
+	*state = groupState{}
+	checkStorage(cmp.Or(err, state.UnmarshalVT(encoded)))
+	state.Producers, state.GroupState.Producers = producerTable(state.firstProducer[:0]).appendStored(stored.Producers), nil
+}
+
+// toProto returns a copy that shares no memory with state.
+func (state *groupState) toProto() *pb.GroupState {
+	stored := state.CloneVT()
+	stored.Producers = state.Producers.toProto()
+	return stored
+}
 
 // applyBatch advances state by one batch, and returns its key records if it has a key.
-func applyBatch(state *pb.GroupState, batch *pb.Batch, index, term uint64, now entryTime) []*pb.KeyRecord {
+func applyBatch(state *groupState, batch *pb.Batch, index, term uint64, now entryTime) []*pb.KeyRecord {
 	offset := state.NextOffset
 	state.NextOffset += uint64(batch.RecordCount)
 	advanceTime(state, now)
@@ -27,8 +46,8 @@ func applyBatch(state *pb.GroupState, batch *pb.Batch, index, term uint64, now e
 		state.Snapshot = &api.Snapshot{Offset: offset, CoversBefore: *batch.SnapshotCoversBefore}
 	}
 	if batch.ProducerId != 0 {
-		recordProducer(state, batch, &pb.AppendResult{Sequence: batch.Sequence, Offset: offset, Index: index, Term: term})
-		expireProducers(state, state.TimeUnixMs-now.uncertaintyMs)
+		state.recordProducer(batch, appendResult{batch.Sequence, offset, index, term})
+		state.expireProducers(state.TimeUnixMs - now.uncertaintyMs)
 	}
 	if len(batch.KeyHash) == 0 {
 		return nil
@@ -37,59 +56,16 @@ func applyBatch(state *pb.GroupState, batch *pb.Batch, index, term uint64, now e
 }
 
 // getResumeOffset returns the offset from which a new consumer reads the log.
-func getResumeOffset(state *pb.GroupState) uint64 {
+func getResumeOffset(state *groupState) uint64 {
 	return max(state.FirstOffset, state.Snapshot.GetCoversBefore())
 }
 
-// findProducer returns the producer's position in the table, or -1. Busy producers are near the end.
-func findProducer(state *pb.GroupState, id uint64) int {
-	for position, producer := range slices.Backward(state.Producers) {
-		if producer.Id == id {
-			return position
-		}
-	}
-	return -1
-}
-
-func findResult(producer *pb.ProducerState, sequence uint64) *pb.AppendResult {
-	for _, result := range producer.GetResults() {
-		if result.Sequence == sequence {
-			return result
-		}
-	}
-	return nil
-}
-
-func recordProducer(state *pb.GroupState, batch *pb.Batch, result *pb.AppendResult) {
-	var producer *pb.ProducerState
-	if position := findProducer(state, batch.ProducerId); position >= 0 {
-		producer = state.Producers[position]
-		state.Producers = slices.Delete(state.Producers, position, position+1)
-	} else {
-		producer = &pb.ProducerState{Id: batch.ProducerId, ExpiredOffset: state.ExpiredOffset}
-	}
-	state.Producers = append(state.Producers, producer)
-	producer.MinSequence = max(producer.MinSequence, batch.MinSequence)
-	producer.EndOffset, producer.TimeUnixMs = state.NextOffset, state.TimeUnixMs
-	producer.Results = append(slices.DeleteFunc(producer.Results, func(result *pb.AppendResult) bool {
-		return result.Sequence < producer.MinSequence
-	}), result)
-}
-
-// expireProducers decides only when a producer is forgotten. Offsets decide whether a retry is safe (I9).
-func expireProducers(state *pb.GroupState, agreedTimeUnixMs int64) {
-	for len(state.Producers) > maxProducerCount || agreedTimeUnixMs-state.Producers[0].TimeUnixMs > producerExpiration.Milliseconds() {
-		state.ExpiredOffset = state.Producers[0].EndOffset
-		state.Producers = slices.Delete(state.Producers, 0, 1)
-	}
-}
-
-func findCursor(state *pb.GroupState, name string) int {
+func findCursor(state *groupState, name string) int {
 	return slices.IndexFunc(state.Cursors, func(cursor *api.Cursor) bool { return cursor.Name == name })
 }
 
 // applyCommand advances state by the command of the entry at index.
-func applyCommand(state *pb.GroupState, command *pb.Command, index uint64) {
+func applyCommand(state *groupState, command *pb.Command, index uint64) {
 	if command.SettingChange != nil {
 		applySettingChange(state, command.SettingChange)
 	}
@@ -128,7 +104,7 @@ func applyCommand(state *pb.GroupState, command *pb.Command, index uint64) {
 			state.RetentionSuspensionIndex = 0
 		}
 	case *pb.Command_KeepProducerCount:
-		trimProducers(state, kind.KeepProducerCount)
+		state.trimProducers(kind.KeepProducerCount)
 	case *pb.Command_MinDeletionVersion:
 		state.MinDeletionVersion = kind.MinDeletionVersion
 	case *pb.Command_Delete:

@@ -21,19 +21,31 @@ type Totals struct {
 }
 
 // Add adds other to t.
-func (t *Totals) Add(other Totals) { t.addMultiple(other, 1) }
+func (t *Totals) Add(other Totals) {
+	t.InlineBytes += other.InlineBytes
+	t.SideBytes += other.SideBytes
+	t.SideFileCount += other.SideFileCount
+	t.ReplicaCount += other.ReplicaCount
+	t.LeaderCount += other.LeaderCount
+	t.HaltedCount += other.HaltedCount
+	t.HealthChangeCount += other.HealthChangeCount
+	t.LeaderCostBytes += other.LeaderCostBytes
+	t.retentionCount += other.retentionCount
+}
 
-// addMultiple relies on unsigned wrap-around to subtract.
-func (t *Totals) addMultiple(other Totals, factor int64) {
-	t.InlineBytes += uint64(factor) * other.InlineBytes
-	t.SideBytes += uint64(factor) * other.SideBytes
-	t.SideFileCount += uint64(factor) * other.SideFileCount
-	t.ReplicaCount += uint64(factor) * other.ReplicaCount
-	t.LeaderCount += uint64(factor) * other.LeaderCount
-	t.HaltedCount += uint64(factor) * other.HaltedCount
-	t.HealthChangeCount += uint64(factor) * other.HealthChangeCount
-	t.LeaderCostBytes += uint64(factor) * other.LeaderCostBytes
-	t.retentionCount += uint64(factor) * other.retentionCount
+// replicaTotals is one replica's share of a Totals. Each count is 0 or 1.
+type replicaTotals struct {
+	logstore.Size
+	replicaCount, leaderCount, haltedCount, retentionCount int8
+}
+
+// replaceShare relies on unsigned wrap-around to subtract.
+func (t *Totals) replaceShare(previous, current replicaTotals) {
+	t.Add(Totals{
+		Size:         current.Subtract(previous.Size),
+		ReplicaCount: uint64(current.replicaCount - previous.replicaCount), LeaderCount: uint64(current.leaderCount - previous.leaderCount),
+		HaltedCount: uint64(current.haltedCount - previous.haltedCount), retentionCount: uint64(current.retentionCount - previous.retentionCount),
+	})
 }
 
 // GetTotals sums the set's replicas as of the last Process.
@@ -41,30 +53,34 @@ func (s *Set) GetTotals() Totals { return s.totals }
 
 // updateTotals replaces the replica's share of the set's totals, so that an idle node never visits all replicas.
 func (r *replica) updateTotals() {
-	r.set.totals.addMultiple(r.counted, -1)
-	r.counted = Totals{}
 	r.updateProducerTotals()
+	current := r.computeTotals()
+	r.set.totals.replaceShare(r.counted, current)
+	r.counted = current
+}
+
+func (r *replica) computeTotals() (totals replicaTotals) {
 	if r.isClosed && (r.halt == nil || r.id <= r.set.tombstones[r.log.GroupID()]) {
-		return
+		return totals
 	}
-	r.counted.Size, r.counted.ReplicaCount = r.log.GetSize(), 1
+	totals.Size, totals.replicaCount = r.log.GetSize(), 1
 	if r.halt != nil && !r.halt.isRetired {
-		r.counted.HaltedCount = 1
+		totals.haltedCount = 1
 	}
 	if r.leader != nil {
-		r.counted.LeaderCount = 1
+		totals.leaderCount = 1
 		if r.state.Retention.IsTruncating() {
-			r.counted.retentionCount = 1
+			totals.retentionCount = 1
 		}
 	}
-	r.set.totals.Add(r.counted)
+	return totals
 }
 
 // TransferLeadershipPage starts the transfers of the leaderships that a healthy store could take over.
 // It lists those groups, and the formerly led ones whose entries are undecided.
 func (s *Set) TransferLeadershipPage(listing *Listing[uint64]) (isComplete bool) {
 	return listing.addPage(s, func(r *replica) (uint64, bool) {
-		return r.log.GroupID(), (r.leader != nil && r.transferLeadershipIfDegraded(priorityReserveLow)) || (r.leader == nil && len(r.proposed) > 0)
+		return r.log.GroupID(), (r.leader != nil && r.transferLeadershipIfDegraded(priorityReserveLow)) || (r.leader == nil && !r.proposed.isEmpty())
 	})
 }
 
@@ -98,10 +114,9 @@ func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 	if r.leader != nil {
 		r.summarizeHealth(summary)
 	}
-	summary.HasDamagedTail = r.leaderStore == 0 && !r.isClosed && (len(r.damagedIndexes) > 0 || r.hasDamagedUnappliedEntry())
+	summary.HasDamagedTail = r.leaderStore == 0 && !r.isClosed && (len(r.getRare().damage.payloadIndexes) > 0 || r.hasDamagedUnappliedEntry())
 	summary.WithholdsVote = !r.isClosed && r.leaderStore == 0 && r.isBehindBound()
 	if r.halt != nil {
-		summary.IsRetired = r.halt.isRetired
 		summary.HaltCause = strings.ToValidUTF8(r.halt.cause.Error(), "?")
 		summary.IsRetired = r.halt.isRetired
 	}

@@ -40,9 +40,9 @@ func (r *replica) tickTakeover() bool {
 		return false
 	}
 	if r.election.degradedTicks++; r.election.degradedTicks == 1 {
-		r.takeover.initialIndex = r.log.GetLast().Index
+		r.editRare().takeover.initialIndex = r.log.GetLast().Index
 	}
-	isRetryDelayed := r.takeover.term == r.raft.GetTerm() && r.set.tickCount < r.takeover.startTick+r.takeover.retryTicks
+	isRetryDelayed := r.getRare().takeover.term == r.raft.GetTerm() && r.set.tickCount < r.getRare().takeover.startTick+r.getRare().takeover.retryTicks
 	if r.election.degradedTicks >= takeoverDelayTicks && !isRetryDelayed && !r.isHandoverDue() {
 		r.startTakeover()
 	}
@@ -52,18 +52,18 @@ func (r *replica) tickTakeover() bool {
 // isHandoverDue reports whether the group is idle while transfers from its leader's store still arrive.
 // It then probably waits behind maxHandoversPerTick, which the takeovers of all such groups would bypass.
 func (r *replica) isHandoverDue() bool {
-	return r.set.tickCount < r.set.handoverDueTicks[r.leaderStore] && r.log.GetLast().Index == r.takeover.initialIndex &&
+	return r.set.tickCount < r.set.handoverDueTicks[r.leaderStore] && r.log.GetLast().Index == r.getRare().takeover.initialIndex &&
 		r.election.degradedTicks < handoverRetryTicks
 }
 
 // startTakeover does nothing within handoverRetryTicks of the last attempt.
 func (r *replica) startTakeover() {
-	if r.takeover.term == 0 || r.set.tickCount >= r.takeover.startTick+handoverRetryTicks {
+	if r.getRare().takeover.term == 0 || r.set.tickCount >= r.getRare().takeover.startTick+handoverRetryTicks {
 		retryTicks := uint64(handoverRetryTicks)
-		if r.takeover.term == r.raft.GetTerm() {
-			retryTicks = min(2*r.takeover.retryTicks, maxTakeoverRetryTicks)
+		if r.getRare().takeover.term == r.raft.GetTerm() {
+			retryTicks = min(2*r.getRare().takeover.retryTicks, maxTakeoverRetryTicks)
 		}
-		r.takeover = takeoverState{term: r.raft.GetTerm(), startTick: r.set.tickCount, retryTicks: retryTicks}
+		r.editRare().takeover = takeoverState{term: r.raft.GetTerm(), startTick: r.set.tickCount, retryTicks: retryTicks}
 		r.forgetLeader()
 	}
 }
@@ -71,6 +71,6 @@ func (r *replica) startTakeover() {
 // isDiscardedByTakeover reports whether the envelope is from the leader that a running attempt replaces.
 // Raft would follow that leader again, and refuse to vote.
 func (r *replica) isDiscardedByTakeover(fromStore uint64, e *Envelope) bool {
-	return e.Term == r.takeover.term && e.Term == r.raft.GetTerm() && fromStore == r.election.failedStore &&
-		r.set.tickCount < r.takeover.startTick+takeoverTimeoutTicks && r.canReplaceLeader(fromStore)
+	return e.Term == r.getRare().takeover.term && e.Term == r.raft.GetTerm() && fromStore == r.election.failedStore &&
+		r.set.tickCount < r.getRare().takeover.startTick+takeoverTimeoutTicks && r.canReplaceLeader(fromStore)
 }

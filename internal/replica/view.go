@@ -54,7 +54,7 @@ type View struct {
 }
 
 func (r *replica) makeView() *View {
-	state := r.state
+	state := &r.state
 	size, uncommittedSize := r.splitSize()
 	return &View{
 		Descriptor: r.getDescriptor(), LeaderStore: r.leaderStore, Term: r.raft.GetTerm(),
@@ -90,7 +90,7 @@ func (r *replica) isSealed() bool {
 	return r.state.Sealed && r.applied.NextOffset == r.state.NextOffset
 }
 
-func (r *replica) getRetention(state *pb.GroupState) *api.Retention {
+func (r *replica) getRetention(state *groupState) *api.Retention {
 	if isRestoring(state) {
 		return nil
 	}
@@ -155,7 +155,7 @@ func (s *Set) AddRetentionPage(listing *Listing[*View]) (isComplete bool) {
 		return true
 	}
 	return listing.addPage(s, func(r *replica) (*View, bool) {
-		if r.leader == nil || r.state.FirstOffset == r.state.NextOffset || !r.getRetention(r.state).IsTruncating() || r.isRetentionSuspended() {
+		if r.leader == nil || r.state.FirstOffset == r.state.NextOffset || !r.getRetention(&r.state).IsTruncating() || r.isRetentionSuspended() {
 			return nil, false
 		}
 		return r.makeView(), true

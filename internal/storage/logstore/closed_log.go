@@ -3,8 +3,6 @@ package logstore
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
@@ -15,12 +13,12 @@ import (
 
 // submittedState is the part of a Log that a drop of entries needs, apart from the list of files.
 type submittedState struct {
-	state      *pb.LogState
-	base, last Position
+	state *pb.LogState
+	last  Position
 }
 
 func (l *Log) saveSubmittedState() {
-	l.submitted = &submittedState{state: l.state.CloneVT(), base: l.base, last: l.last}
+	l.submitted = &submittedState{state: l.encodeState(), last: l.last}
 }
 
 // DropBlockedEntriesOfClosedLog is DropBlockedEntries for a log that takes no further change, except from this method and Destroy.
@@ -37,9 +35,8 @@ func (l *Log) DropBlockedEntriesOfClosedLog(blocked *Write) *Write {
 	for _, link := range l.getWrite().links {
 		link.Payload.Unpin()
 	}
-	l.write, l.commitTrackers, l.files, l.base = nil, nil, files, l.submitted.base
-	l.state.Reset()
-	proto.Merge(&l.state, l.submitted.state)
+	l.write, l.commitTrackers, l.files = nil, nil, files
+	l.loadState(l.submitted.state)
 	// The cache may have lost the previous entry. Its totals would only estimate the dropped bytes.
 	l.last = l.submitted.last
 	l.last.Index = name.Index - 1

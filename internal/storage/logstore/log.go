@@ -17,19 +17,18 @@ import (
 type Log struct {
 	store   *Store
 	groupID uint64
-	// base repeats state.Base, and the entries from lastTermIndex on, unless it is 0,
-	// have last.Term. Every message reads these fields.
+	// The entries from lastTermIndex on, unless it is 0, have last.Term.
 	base, last    Position
 	lastTermIndex uint64
-	state         pb.LogState
+	state         logState
+	write         *Write
+	stateChanged  bool
 	// lacksLastTotals means that the last entry was damaged at the start, so that the totals of last are lower bounds.
 	lacksLastTotals bool
-	// lastRead is nil, or the last position that GetPosition read from the store.
-	lastRead *Position
-	// checkpointed is nil, or the applied position of the last checkpoint.
-	checkpointed *pb.Position
 	// cache holds consecutive entries that end at last, among them all that are not durable.
 	cache []*Entry
+	// firstCached is the array of cache while a write or two are in flight.
+	firstCached [2]*Entry
 	// files lists the referenced side files in index order.
 	files []sidestore.FileName
 	held  []*sidestore.Payload
@@ -38,25 +37,51 @@ type Log struct {
 	stagedSequence uint64
 	// recoveredSequence is that of the last key that recovery found stored, or 0.
 	recoveredSequence uint64
-	write             *Write
-	stateChanged      bool
 	// commitTrackers has an element for each write with side files whose entries may still commit.
 	commitTrackers []*commitTracker
 	// submitted is the state after the last write of TakeWrite. It is nil unless a write may be blocked.
 	submitted *submittedState
+	// lastRead is nil, or the last position that GetPosition read from the store.
+	lastRead *Position
+	// checkpointed is the applied position of the last checkpoint, or zero if that has none.
+	checkpointed Position
+}
+
+// logState is a pb.LogState without its base, and without an object for each term.
+type logState struct {
+	ReplicaID, Term, Vote, Commit, FirstOffset, SkippedBytes uint64
+	TermStarts                                               []termStart
+}
+
+type termStart struct{ Index, Term uint64 }
+
+func (l *Log) encodeState() *pb.LogState {
+	s := &l.state
+	stored := &pb.LogState{ReplicaId: s.ReplicaID, Term: s.Term, Vote: s.Vote, Commit: s.Commit, Base: l.base.ToProto(), FirstOffset: s.FirstOffset, SkippedBytes: s.SkippedBytes}
+	for _, start := range s.TermStarts {
+		stored.TermStarts = append(stored.TermStarts, &pb.TermStart{Index: start.Index, Term: start.Term})
+	}
+	return stored
+}
+
+func (l *Log) loadState(s *pb.LogState) {
+	l.base, l.state = NewPosition(s.Base), logState{s.ReplicaId, s.Term, s.Vote, s.Commit, s.FirstOffset, s.SkippedBytes, nil}
+	for _, start := range s.TermStarts {
+		l.state.TermStarts = append(l.state.TermStarts, termStart{start.Index, start.Term})
+	}
 }
 
 // NewLog returns an empty log for a replica that the store does not hold. Its
 // first change must be Restore.
 func (s *Store) NewLog(groupID, replicaID uint64) *Log {
-	return &Log{store: s, groupID: groupID, state: pb.LogState{ReplicaId: replicaID}}
+	return &Log{store: s, groupID: groupID, state: logState{ReplicaID: replicaID}}
 }
 
 // GroupID returns the log's group.
 func (l *Log) GroupID() uint64 { return l.groupID }
 
 // ReplicaID returns the replica that owns the log.
-func (l *Log) ReplicaID() uint64 { return l.state.ReplicaId }
+func (l *Log) ReplicaID() uint64 { return l.state.ReplicaID }
 
 // GetBase returns the position of the last truncated entry.
 func (l *Log) GetBase() Position { return l.base }
@@ -124,7 +149,7 @@ func (l *Log) appendEntry(raftEntry *RaftEntry) error {
 		}
 	}
 	if entry.Term != l.last.Term {
-		l.state.TermStarts = append(l.state.TermStarts, &pb.TermStart{Index: entry.Index, Term: entry.Term})
+		l.state.TermStarts = append(l.state.TermStarts, termStart{entry.Index, entry.Term})
 		l.stateChanged = true
 	}
 	if entry.Term != l.last.Term || l.lastTermIndex == 0 {
@@ -132,6 +157,9 @@ func (l *Log) appendEntry(raftEntry *RaftEntry) error {
 	}
 	write.add(operation{kind: operationSetEntry, entry: entry})
 	write.sizeBytes += len(raftEntry.Data)
+	if l.cache == nil {
+		l.cache = l.firstCached[:0]
+	}
 	l.cache = append(l.cache, entry)
 	l.last = entry.Position
 	return nil
@@ -227,7 +255,7 @@ func (l *Log) dropEntries(previous, through Position) {
 	l.files = slices.Delete(l.files, start, end)
 	l.cache = slices.DeleteFunc(l.cache, func(entry *Entry) bool { return first <= entry.Index && entry.Index <= last })
 	// The term of a retained entry before the first TermStart is the base's.
-	l.state.TermStarts = slices.DeleteFunc(l.state.TermStarts, func(start *pb.TermStart) bool {
+	l.state.TermStarts = slices.DeleteFunc(l.state.TermStarts, func(start termStart) bool {
 		return first <= start.Index && start.Index <= last
 	})
 	l.stateChanged = true
@@ -288,7 +316,7 @@ func (l *Log) setBase(base Position, firstOffset, skippedBytes uint64, checkpoin
 	if l.lacksLastTotals {
 		l.last.InlineBytes = max(l.last.InlineBytes, base.InlineBytes+skippedBytes)
 	}
-	l.state.Base, l.state.FirstOffset, l.state.SkippedBytes = base.ToProto(), firstOffset, skippedBytes
+	l.state.FirstOffset, l.state.SkippedBytes = firstOffset, skippedBytes
 	l.stateChanged = true
 	l.SaveCheckpoint(checkpoint)
 }
@@ -309,7 +337,7 @@ func (l *Log) Destroy(replicaID uint64) *Write {
 // SaveCheckpoint stores the replica's applied state.
 func (l *Log) SaveCheckpoint(checkpoint *pb.Checkpoint) {
 	write := l.getWrite()
-	l.checkpointed = checkpoint.Applied
+	l.checkpointed = NewPosition(checkpoint.Applied)
 	// The checkpoint that it replaces has about the same size.
 	write.droppedBytes += len(write.setMessage(makeKey(prefixCheckpoint, l.groupID), checkpoint))
 }
@@ -328,7 +356,7 @@ func (l *Log) TakeWrite() *Write {
 		l.publishCommit()
 	}
 	if l.stateChanged {
-		l.getWrite().setMessage(makeKey(prefixState, l.groupID), &l.state)
+		l.getWrite().setMessage(makeKey(prefixState, l.groupID), l.encodeState())
 		l.stateChanged = false
 	}
 	write := l.write
@@ -355,7 +383,7 @@ func (l *Log) Complete(write *Write) {
 func (l *Log) Evict(index uint64) {
 	switch {
 	case index >= l.last.Index:
-		l.cache = nil
+		l.cache, l.firstCached = nil, [2]*Entry{}
 	case len(l.cache) > 0 && index >= l.cache[0].Index:
 		l.cache = slices.Delete(l.cache, 0, int(index-l.cache[0].Index+1))
 	}

@@ -37,7 +37,7 @@ func describeCheckpoint(checkpoint *pb.Checkpoint) *pb.LogCopy {
 
 // DescribeCopy describes the log of the replica that has checkpoint.
 func (l *Log) DescribeCopy(checkpoint *pb.Checkpoint) *pb.LogCopy {
-	described := describeLogState(&l.state)
+	described := describeLogState(l.encodeState())
 	described.Merge(describeCheckpoint(checkpoint))
 	described.LastIndex, described.LastTerm = l.last.Index, l.last.Term
 	described.CompleteKeyCount = checkpoint.State.GetKeyCount()

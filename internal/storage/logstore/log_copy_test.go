@@ -46,7 +46,7 @@ func TestSalvageFindsATermWhoseEntriesAreLost(t *testing.T) {
 			l.SaveCheckpoint(&pb.Checkpoint{Descriptors: descriptors, State: &pb.GroupState{Producers: []*pb.ProducerState{{Results: []*pb.AppendResult{result}}}}})
 		},
 	} {
-		fs, log := vfs.NewMem(), &Log{groupID: 2, state: pb.LogState{Base: &pb.Position{Index: 5, Term: 2}}, stateChanged: true}
+		fs, log := vfs.NewMem(), &Log{groupID: 2, base: Position{Index: 5, Term: 2}, stateChanged: true}
 		db, err := pebble.Open("lost", &pebble.Options{FS: fs, FormatMajorVersion: pebble.FormatValueSeparation})
 		require.NoError(t, err)
 		addEvidence(log)

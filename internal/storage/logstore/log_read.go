@@ -31,8 +31,8 @@ func (l *Log) GetPosition(index uint64) (Position, error) {
 		return l.last, nil
 	case index == l.base.Index:
 		return l.GetBase(), nil
-	case l.checkpointed != nil && index == l.checkpointed.Index:
-		return NewPosition(l.checkpointed), nil
+	case index != 0 && index == l.checkpointed.Index:
+		return l.checkpointed, nil
 	case index >= l.GetFirstCachedIndex():
 		return l.readPosition(index)
 	}

@@ -113,11 +113,11 @@ func (s *Store) loadReplicas(reader pebble.Reader) (replicas []StoredReplica, er
 
 // decodeState returns a log that ends at its base.
 func (s *Store) decodeState(groupID uint64, encodedState []byte) (*Log, error) {
-	log := s.NewLog(groupID, 0)
-	if err := log.state.UnmarshalVT(encodedState); err != nil {
+	log, state := s.NewLog(groupID, 0), &pb.LogState{}
+	if err := state.UnmarshalVT(encodedState); err != nil {
 		return nil, fmt.Errorf("%w: decode state of group %d: %w", ErrDamaged, log.groupID, err)
 	}
-	log.base = NewPosition(log.state.Base)
+	log.loadState(state)
 	log.last = log.base
 	return log, nil
 }
@@ -165,8 +165,8 @@ func (r *StoredReplica) loadCheckpoint(value []byte) error {
 		return fmt.Errorf("%w: group %d holds (%d, %d] with applied index %d and commit index %d",
 			ErrDamaged, log.groupID, log.GetBase().Index, log.last.Index, checkpoint.AppliedIndex, log.state.Commit)
 	}
-	if log.checkpointed = checkpoint.Applied; log.checkpointed != nil {
-		log.raiseLastTotals(NewPosition(log.checkpointed))
+	if log.checkpointed = NewPosition(checkpoint.Applied); checkpoint.Applied != nil {
+		log.raiseLastTotals(log.checkpointed)
 	}
 	log.Evict(checkpoint.AppliedIndex)
 	r.Checkpoint = checkpoint

@@ -102,7 +102,7 @@ var mutations = []mutation{
 	},
 	{
 		"streamed-snapshot", "replica/snapshot.go",
-		[]edit{{"r.state.SizeVT() > maxInlineStateBytes", "false"}},
+		[]edit{{"snapshot.State.SizeVT() > maxInlineStateBytes", "false"}},
 		test{"testing/simulation", "TestLargeProducerTableIsStreamed"},
 	},
 	{
@@ -122,7 +122,7 @@ var mutations = []mutation{
 	},
 	{
 		"producer-expiration", "replica/append.go",
-		[]edit{{"expiredOffset = producer.ExpiredOffset", "expiredOffset = 0"}},
+		[]edit{{">= s.producer.expiredOffset {", ">= s.producer.expiredOffset || s.producer.endOffset != 0 {"}},
 		test{"testing/simulation", "TestRetryOfExpiredProducerIsRefused"},
 	},
 	{

@@ -131,7 +131,7 @@ var raftMutations = []mutation{
 		[]edit{{"return b.previousSequence", "return b.sequence"}},
 		test{"../client", "TestDeepPipelineSurvivesALostMessage"},
 	},
-	{"no-key-read-on-worker", "replica/proposal.go", []edit{{"r.leader.keys.countReadyProposals(r.leader.queue);", "len(leader.queue);"}}, noWorkerReads},
+	{"no-key-read-on-worker", "replica/proposal.go", []edit{{"r.leader.keys.countReadyProposals(&leader.queue);", "len(slices.Collect(leader.queue.all()));"}}, noWorkerReads},
 	{"truncation-totals", "storage/logstore/truncation.go", []edit{{"truncation.Through != nil", "false"}}, noWorkerReads},
 	{"match-index-rule", "replica/raftgroup/check.go", []edit{{"e.Commit > match", "false"}}, ruleTable},
 	{"leader-term-rule", "replica/raftgroup/check.go", []edit{{"case e.Term != s.ledTerm:", "case false:"}}, ruleTable},
