@@ -184,8 +184,13 @@ type Route struct {
 	ReplicaCount uint32 `protobuf:"varint,11,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// A deletion of the group was attempted, so CreateGroups needs the group's leader.
 	HasDeletionAttempt bool `protobuf:"varint,12,opt,name=has_deletion_attempt,json=hasDeletionAttempt,proto3" json:"has_deletion_attempt,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Node addresses of the replicas that do not vote yet, or no longer.
+	Learners []string `protobuf:"bytes,13,rep,name=learners,proto3" json:"learners,omitempty"`
+	// The highest Raft term and writer epoch that the replicas have reported to the meta leader. 0 before a report.
+	Term          uint64 `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
+	Epoch         uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -272,6 +277,27 @@ func (x *Route) GetHasDeletionAttempt() bool {
 		return x.HasDeletionAttempt
 	}
 	return false
+}
+
+func (x *Route) GetLearners() []string {
+	if x != nil {
+		return x.Learners
+	}
+	return nil
+}
+
+func (x *Route) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Route) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type Routes struct {
@@ -619,6 +645,151 @@ func (x *ListGroupsRequest) GetStale() bool {
 	return false
 }
 
+type WatchRoutesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Selects the groups whose name starts with it.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// If set, selects only the groups with a voter or a learner on the node that advertises this address.
+	NodeAddress string `protobuf:"bytes,2,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
+	// A RouteChanges.version of the same selection, to continue after that message.
+	Version       string `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRoutesRequest) Reset() {
+	*x = WatchRoutesRequest{}
+	mi := &file_api_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRoutesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRoutesRequest) ProtoMessage() {}
+
+func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
+func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *WatchRoutesRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *WatchRoutesRequest) GetNodeAddress() string {
+	if x != nil {
+		return x.NodeAddress
+	}
+	return ""
+}
+
+func (x *WatchRoutesRequest) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+// RouteChanges updates a watcher's copy of the routes. Apply the fields in order.
+type RouteChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The watcher must discard its routes: this message and those up to the next is_current list all of them. It is set without
+	// a version, after a change of the meta leader or of a node's address, and if the watcher has fallen too far behind.
+	IsReset bool `protobuf:"varint,1,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	// The group and group_id of those that were deleted or are no longer selected. The watcher may never have received them.
+	Removed []*Route `protobuf:"bytes,2,rep,name=removed,proto3" json:"removed,omitempty"`
+	Routes  []*Route `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	// An opaque token that every node accepts.
+	Version string `protobuf:"bytes,4,opt,name=version,proto3" json:"version,omitempty"`
+	// The watcher has now received all that the meta leader knew when this message was read.
+	IsCurrent     bool `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteChanges) Reset() {
+	*x = RouteChanges{}
+	mi := &file_api_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteChanges) ProtoMessage() {}
+
+func (x *RouteChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteChanges.ProtoReflect.Descriptor instead.
+func (*RouteChanges) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RouteChanges) GetIsReset() bool {
+	if x != nil {
+		return x.IsReset
+	}
+	return false
+}
+
+func (x *RouteChanges) GetRemoved() []*Route {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *RouteChanges) GetRoutes() []*Route {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+func (x *RouteChanges) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *RouteChanges) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
+	}
+	return false
+}
+
 type SetReplicaCountRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Group        string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -631,7 +802,7 @@ type SetReplicaCountRequest struct {
 
 func (x *SetReplicaCountRequest) Reset() {
 	*x = SetReplicaCountRequest{}
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +814,7 @@ func (x *SetReplicaCountRequest) String() string {
 func (*SetReplicaCountRequest) ProtoMessage() {}
 
 func (x *SetReplicaCountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[9]
+	mi := &file_api_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +827,7 @@ func (x *SetReplicaCountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplicaCountRequest.ProtoReflect.Descriptor instead.
 func (*SetReplicaCountRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{9}
+	return file_api_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetReplicaCountRequest) GetGroup() string {
@@ -693,7 +864,7 @@ type MoveLeaderRequest struct {
 
 func (x *MoveLeaderRequest) Reset() {
 	*x = MoveLeaderRequest{}
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +876,7 @@ func (x *MoveLeaderRequest) String() string {
 func (*MoveLeaderRequest) ProtoMessage() {}
 
 func (x *MoveLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[10]
+	mi := &file_api_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +889,7 @@ func (x *MoveLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveLeaderRequest.ProtoReflect.Descriptor instead.
 func (*MoveLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{10}
+	return file_api_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MoveLeaderRequest) GetGroup() string {
@@ -755,7 +926,7 @@ type MoveReplicaRequest struct {
 
 func (x *MoveReplicaRequest) Reset() {
 	*x = MoveReplicaRequest{}
-	mi := &file_api_cluster_proto_msgTypes[11]
+	mi := &file_api_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +938,7 @@ func (x *MoveReplicaRequest) String() string {
 func (*MoveReplicaRequest) ProtoMessage() {}
 
 func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[11]
+	mi := &file_api_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +951,7 @@ func (x *MoveReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveReplicaRequest.ProtoReflect.Descriptor instead.
 func (*MoveReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{11}
+	return file_api_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MoveReplicaRequest) GetGroup() string {
@@ -821,7 +992,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +1004,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[12]
+	mi := &file_api_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +1017,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{12}
+	return file_api_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetClusterStatusRequest) GetIncludeGroupIdHistory() bool {
@@ -868,7 +1039,7 @@ type GroupIDRange struct {
 
 func (x *GroupIDRange) Reset() {
 	*x = GroupIDRange{}
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +1051,7 @@ func (x *GroupIDRange) String() string {
 func (*GroupIDRange) ProtoMessage() {}
 
 func (x *GroupIDRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[13]
+	mi := &file_api_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1064,7 @@ func (x *GroupIDRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupIDRange.ProtoReflect.Descriptor instead.
 func (*GroupIDRange) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{13}
+	return file_api_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupIDRange) GetFirstGroupId() uint64 {
@@ -925,7 +1096,7 @@ type GroupIDHistory struct {
 
 func (x *GroupIDHistory) Reset() {
 	*x = GroupIDHistory{}
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1108,7 @@ func (x *GroupIDHistory) String() string {
 func (*GroupIDHistory) ProtoMessage() {}
 
 func (x *GroupIDHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[14]
+	mi := &file_api_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1121,7 @@ func (x *GroupIDHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupIDHistory.ProtoReflect.Descriptor instead.
 func (*GroupIDHistory) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{14}
+	return file_api_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupIDHistory) GetRanges() []*GroupIDRange {
@@ -984,7 +1155,7 @@ type GetOverviewRequest struct {
 
 func (x *GetOverviewRequest) Reset() {
 	*x = GetOverviewRequest{}
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -996,7 +1167,7 @@ func (x *GetOverviewRequest) String() string {
 func (*GetOverviewRequest) ProtoMessage() {}
 
 func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[15]
+	mi := &file_api_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1009,7 +1180,7 @@ func (x *GetOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{15}
+	return file_api_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetOverviewRequest) GetMaxAgeMs() uint32 {
@@ -1028,7 +1199,7 @@ type GetGroupOverviewRequest struct {
 
 func (x *GetGroupOverviewRequest) Reset() {
 	*x = GetGroupOverviewRequest{}
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1211,7 @@ func (x *GetGroupOverviewRequest) String() string {
 func (*GetGroupOverviewRequest) ProtoMessage() {}
 
 func (x *GetGroupOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[16]
+	mi := &file_api_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1224,7 @@ func (x *GetGroupOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGroupOverviewRequest.ProtoReflect.Descriptor instead.
 func (*GetGroupOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{16}
+	return file_api_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetGroupOverviewRequest) GetGroup() string {
@@ -1099,7 +1270,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1282,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[17]
+	mi := &file_api_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1295,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{17}
+	return file_api_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClusterStatus) GetClusterId() uint64 {
@@ -1263,7 +1434,7 @@ type GroupHealth struct {
 
 func (x *GroupHealth) Reset() {
 	*x = GroupHealth{}
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1446,7 @@ func (x *GroupHealth) String() string {
 func (*GroupHealth) ProtoMessage() {}
 
 func (x *GroupHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[18]
+	mi := &file_api_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1459,7 @@ func (x *GroupHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupHealth.ProtoReflect.Descriptor instead.
 func (*GroupHealth) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{18}
+	return file_api_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupHealth) GetGroup() string {
@@ -1358,7 +1529,7 @@ type VerificationStatus struct {
 
 func (x *VerificationStatus) Reset() {
 	*x = VerificationStatus{}
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1541,7 @@ func (x *VerificationStatus) String() string {
 func (*VerificationStatus) ProtoMessage() {}
 
 func (x *VerificationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[19]
+	mi := &file_api_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1554,7 @@ func (x *VerificationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerificationStatus.ProtoReflect.Descriptor instead.
 func (*VerificationStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{19}
+	return file_api_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerificationStatus) GetLastTimeUnixMs() int64 {
@@ -1436,7 +1607,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1619,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[20]
+	mi := &file_api_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1632,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{20}
+	return file_api_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 // NodeStatus describes a node. In a ClusterStatus, one that is not live has no sizes, space, uploads or damage.
@@ -1515,7 +1686,7 @@ type NodeStatus struct {
 	NotLiveReason string `protobuf:"bytes,29,opt,name=not_live_reason,json=notLiveReason,proto3" json:"not_live_reason,omitempty"`
 	// How far the node's clock is ahead of the median of its own and its peers' clocks.
 	ClockSkewMs int64 `protobuf:"varint,30,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
-	// Changes in the health of the replicas of groups that it led, since the process started.
+	// Changes in the health of the replicas, or in the writer epoch, of groups that it led, since the process started.
 	HealthChangeCount uint64 `protobuf:"varint,31,opt,name=health_change_count,json=healthChangeCount,proto3" json:"health_change_count,omitempty"`
 	// In a ClusterStatus: live is false only because the meta leader still awaits the node's report.
 	LivenessUnknown bool `protobuf:"varint,32,opt,name=liveness_unknown,json=livenessUnknown,proto3" json:"liveness_unknown,omitempty"`
@@ -1546,7 +1717,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1729,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[21]
+	mi := &file_api_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1742,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{21}
+	return file_api_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *NodeStatus) GetAddress() string {
@@ -1908,7 +2079,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_cluster_proto_msgTypes[22]
+	mi := &file_api_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2091,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[22]
+	mi := &file_api_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2104,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{22}
+	return file_api_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetNodeStateRequest) GetAddress() string {
@@ -1966,7 +2137,7 @@ type OmitLostNodeRequest struct {
 
 func (x *OmitLostNodeRequest) Reset() {
 	*x = OmitLostNodeRequest{}
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1978,7 +2149,7 @@ func (x *OmitLostNodeRequest) String() string {
 func (*OmitLostNodeRequest) ProtoMessage() {}
 
 func (x *OmitLostNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[23]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1991,7 +2162,7 @@ func (x *OmitLostNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OmitLostNodeRequest.ProtoReflect.Descriptor instead.
 func (*OmitLostNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{23}
+	return file_api_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OmitLostNodeRequest) GetAddress() string {
@@ -2013,7 +2184,7 @@ type OmitLostNodeResponse struct {
 
 func (x *OmitLostNodeResponse) Reset() {
 	*x = OmitLostNodeResponse{}
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2196,7 @@ func (x *OmitLostNodeResponse) String() string {
 func (*OmitLostNodeResponse) ProtoMessage() {}
 
 func (x *OmitLostNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2209,7 @@ func (x *OmitLostNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OmitLostNodeResponse.ProtoReflect.Descriptor instead.
 func (*OmitLostNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{24}
+	return file_api_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OmitLostNodeResponse) GetNode() *NodeStatus {
@@ -2064,7 +2235,7 @@ type CheckSafeToStopRequest struct {
 
 func (x *CheckSafeToStopRequest) Reset() {
 	*x = CheckSafeToStopRequest{}
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2247,7 @@ func (x *CheckSafeToStopRequest) String() string {
 func (*CheckSafeToStopRequest) ProtoMessage() {}
 
 func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2260,7 @@ func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopRequest.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{25}
+	return file_api_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckSafeToStopRequest) GetAddress() string {
@@ -2109,7 +2280,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2121,7 +2292,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2134,7 +2305,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{26}
+	return file_api_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -2161,7 +2332,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2344,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2357,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{27}
+	return file_api_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VerifyRequest) GetPrefix() string {
@@ -2222,7 +2393,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_cluster_proto_msgTypes[28]
+	mi := &file_api_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2405,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[28]
+	mi := &file_api_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2418,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{28}
+	return file_api_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VerifyResponse) GetGroupCount() uint64 {
@@ -2364,7 +2535,7 @@ type RecoverGroupRequest struct {
 
 func (x *RecoverGroupRequest) Reset() {
 	*x = RecoverGroupRequest{}
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2547,7 @@ func (x *RecoverGroupRequest) String() string {
 func (*RecoverGroupRequest) ProtoMessage() {}
 
 func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2560,7 @@ func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{29}
+	return file_api_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoverGroupRequest) GetGroup() string {
@@ -2475,7 +2646,7 @@ type RecoverGroupResponse struct {
 
 func (x *RecoverGroupResponse) Reset() {
 	*x = RecoverGroupResponse{}
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2658,7 @@ func (x *RecoverGroupResponse) String() string {
 func (*RecoverGroupResponse) ProtoMessage() {}
 
 func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2671,7 @@ func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{30}
+	return file_api_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecoverGroupResponse) GetGroup() string {
@@ -2605,7 +2776,7 @@ type OffsetRange struct {
 
 func (x *OffsetRange) Reset() {
 	*x = OffsetRange{}
-	mi := &file_api_cluster_proto_msgTypes[31]
+	mi := &file_api_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2788,7 @@ func (x *OffsetRange) String() string {
 func (*OffsetRange) ProtoMessage() {}
 
 func (x *OffsetRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[31]
+	mi := &file_api_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2801,7 @@ func (x *OffsetRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetRange.ProtoReflect.Descriptor instead.
 func (*OffsetRange) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{31}
+	return file_api_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OffsetRange) GetFirstOffset() uint64 {
@@ -2657,7 +2828,7 @@ type RecoverMetaRequest struct {
 
 func (x *RecoverMetaRequest) Reset() {
 	*x = RecoverMetaRequest{}
-	mi := &file_api_cluster_proto_msgTypes[32]
+	mi := &file_api_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2840,7 @@ func (x *RecoverMetaRequest) String() string {
 func (*RecoverMetaRequest) ProtoMessage() {}
 
 func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[32]
+	mi := &file_api_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2853,7 @@ func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverMetaRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{32}
+	return file_api_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecoverMetaRequest) GetAcceptDataLoss() bool {
@@ -2705,7 +2876,7 @@ type RecoverMetaResponse struct {
 
 func (x *RecoverMetaResponse) Reset() {
 	*x = RecoverMetaResponse{}
-	mi := &file_api_cluster_proto_msgTypes[33]
+	mi := &file_api_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2888,7 @@ func (x *RecoverMetaResponse) String() string {
 func (*RecoverMetaResponse) ProtoMessage() {}
 
 func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[33]
+	mi := &file_api_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2901,7 @@ func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverMetaResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{33}
+	return file_api_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecoverMetaResponse) GetGeneration() uint64 {
@@ -2768,7 +2939,7 @@ type RevokedCertificate struct {
 
 func (x *RevokedCertificate) Reset() {
 	*x = RevokedCertificate{}
-	mi := &file_api_cluster_proto_msgTypes[34]
+	mi := &file_api_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2951,7 @@ func (x *RevokedCertificate) String() string {
 func (*RevokedCertificate) ProtoMessage() {}
 
 func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[34]
+	mi := &file_api_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2964,7 @@ func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
 func (*RevokedCertificate) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{34}
+	return file_api_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RevokedCertificate) GetSerial() string {
@@ -2827,7 +2998,7 @@ type RevokedCertificates struct {
 
 func (x *RevokedCertificates) Reset() {
 	*x = RevokedCertificates{}
-	mi := &file_api_cluster_proto_msgTypes[35]
+	mi := &file_api_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +3010,7 @@ func (x *RevokedCertificates) String() string {
 func (*RevokedCertificates) ProtoMessage() {}
 
 func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[35]
+	mi := &file_api_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +3023,7 @@ func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificates.ProtoReflect.Descriptor instead.
 func (*RevokedCertificates) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{35}
+	return file_api_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RevokedCertificates) GetCertificates() []*RevokedCertificate {
@@ -2872,7 +3043,7 @@ type ListRevokedCertificatesRequest struct {
 
 func (x *ListRevokedCertificatesRequest) Reset() {
 	*x = ListRevokedCertificatesRequest{}
-	mi := &file_api_cluster_proto_msgTypes[36]
+	mi := &file_api_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +3055,7 @@ func (x *ListRevokedCertificatesRequest) String() string {
 func (*ListRevokedCertificatesRequest) ProtoMessage() {}
 
 func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[36]
+	mi := &file_api_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +3068,7 @@ func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{36}
+	return file_api_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListRevokedCertificatesRequest) GetOmitNames() bool {
@@ -2917,7 +3088,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\fInitResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
-	"\acreated\x18\x02 \x01(\bR\acreated\"\x82\x02\n" +
+	"\acreated\x18\x02 \x01(\bR\acreated\"\xc8\x02\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1a\n" +
@@ -2927,7 +3098,10 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x05stale\x18\n" +
 	" \x01(\bR\x05stale\x12#\n" +
 	"\rreplica_count\x18\v \x01(\rR\freplicaCount\x120\n" +
-	"\x14has_deletion_attempt\x18\f \x01(\bR\x12hasDeletionAttempt\"\xa1\x01\n" +
+	"\x14has_deletion_attempt\x18\f \x01(\bR\x12hasDeletionAttempt\x12\x1a\n" +
+	"\blearners\x18\r \x03(\tR\blearners\x12\x12\n" +
+	"\x04term\x18\x0e \x01(\x04R\x04term\x12\x14\n" +
+	"\x05epoch\x18\x0f \x01(\x04R\x05epoch\"\xa1\x01\n" +
 	"\x06Routes\x12)\n" +
 	"\x06routes\x18\x01 \x03(\v2\x11.sidelog.v1.RouteR\x06routes\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12'\n" +
@@ -2949,7 +3123,18 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x11ListGroupsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
-	"\x05stale\x18\x03 \x01(\bR\x05stale\"n\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"i\n" +
+	"\x12WatchRoutesRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12!\n" +
+	"\fnode_address\x18\x02 \x01(\tR\vnodeAddress\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\tR\aversion\"\xba\x01\n" +
+	"\fRouteChanges\x12\x19\n" +
+	"\bis_reset\x18\x01 \x01(\bR\aisReset\x12+\n" +
+	"\aremoved\x18\x02 \x03(\v2\x11.sidelog.v1.RouteR\aremoved\x12)\n" +
+	"\x06routes\x18\x03 \x03(\v2\x11.sidelog.v1.RouteR\x06routes\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\x05 \x01(\bR\tisCurrent\"n\n" +
 	"\x16SetReplicaCountRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12\x19\n" +
@@ -3164,14 +3349,15 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x1e\n" +
 	"\x1aNODE_STATE_DECOMMISSIONING\x10\x02\x12\x1d\n" +
 	"\x19NODE_STATE_DECOMMISSIONED\x10\x03\x12\x13\n" +
-	"\x0fNODE_STATE_LOST\x10\x042\xc9\f\n" +
+	"\x0fNODE_STATE_LOST\x10\x042\x94\r\n" +
 	"\aCluster\x129\n" +
 	"\x04Init\x12\x17.sidelog.v1.InitRequest\x1a\x18.sidelog.v1.InitResponse\x12C\n" +
 	"\fCreateGroups\x12\x1f.sidelog.v1.CreateGroupsRequest\x1a\x12.sidelog.v1.Routes\x12N\n" +
 	"\vDeleteGroup\x12\x1e.sidelog.v1.DeleteGroupRequest\x1a\x1f.sidelog.v1.DeleteGroupResponse\x12E\n" +
 	"\rResolveGroups\x12 .sidelog.v1.ResolveGroupsRequest\x1a\x12.sidelog.v1.Routes\x12?\n" +
 	"\n" +
-	"ListGroups\x12\x1d.sidelog.v1.ListGroupsRequest\x1a\x12.sidelog.v1.Routes\x12H\n" +
+	"ListGroups\x12\x1d.sidelog.v1.ListGroupsRequest\x1a\x12.sidelog.v1.Routes\x12I\n" +
+	"\vWatchRoutes\x12\x1e.sidelog.v1.WatchRoutesRequest\x1a\x18.sidelog.v1.RouteChanges0\x01\x12H\n" +
 	"\x0fSetReplicaCount\x12\".sidelog.v1.SetReplicaCountRequest\x1a\x11.sidelog.v1.Route\x12>\n" +
 	"\n" +
 	"MoveLeader\x12\x1d.sidelog.v1.MoveLeaderRequest\x1a\x11.sidelog.v1.Route\x12@\n" +
@@ -3203,7 +3389,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_cluster_proto_goTypes = []any{
 	(NodeState)(0),                         // 0: sidelog.v1.NodeState
 	(*InitRequest)(nil),                    // 1: sidelog.v1.InitRequest
@@ -3215,104 +3401,110 @@ var file_api_cluster_proto_goTypes = []any{
 	(*DeleteGroupResponse)(nil),            // 7: sidelog.v1.DeleteGroupResponse
 	(*ResolveGroupsRequest)(nil),           // 8: sidelog.v1.ResolveGroupsRequest
 	(*ListGroupsRequest)(nil),              // 9: sidelog.v1.ListGroupsRequest
-	(*SetReplicaCountRequest)(nil),         // 10: sidelog.v1.SetReplicaCountRequest
-	(*MoveLeaderRequest)(nil),              // 11: sidelog.v1.MoveLeaderRequest
-	(*MoveReplicaRequest)(nil),             // 12: sidelog.v1.MoveReplicaRequest
-	(*GetClusterStatusRequest)(nil),        // 13: sidelog.v1.GetClusterStatusRequest
-	(*GroupIDRange)(nil),                   // 14: sidelog.v1.GroupIDRange
-	(*GroupIDHistory)(nil),                 // 15: sidelog.v1.GroupIDHistory
-	(*GetOverviewRequest)(nil),             // 16: sidelog.v1.GetOverviewRequest
-	(*GetGroupOverviewRequest)(nil),        // 17: sidelog.v1.GetGroupOverviewRequest
-	(*ClusterStatus)(nil),                  // 18: sidelog.v1.ClusterStatus
-	(*GroupHealth)(nil),                    // 19: sidelog.v1.GroupHealth
-	(*VerificationStatus)(nil),             // 20: sidelog.v1.VerificationStatus
-	(*GetNodeStatusRequest)(nil),           // 21: sidelog.v1.GetNodeStatusRequest
-	(*NodeStatus)(nil),                     // 22: sidelog.v1.NodeStatus
-	(*SetNodeStateRequest)(nil),            // 23: sidelog.v1.SetNodeStateRequest
-	(*OmitLostNodeRequest)(nil),            // 24: sidelog.v1.OmitLostNodeRequest
-	(*OmitLostNodeResponse)(nil),           // 25: sidelog.v1.OmitLostNodeResponse
-	(*CheckSafeToStopRequest)(nil),         // 26: sidelog.v1.CheckSafeToStopRequest
-	(*CheckSafeToStopResponse)(nil),        // 27: sidelog.v1.CheckSafeToStopResponse
-	(*VerifyRequest)(nil),                  // 28: sidelog.v1.VerifyRequest
-	(*VerifyResponse)(nil),                 // 29: sidelog.v1.VerifyResponse
-	(*RecoverGroupRequest)(nil),            // 30: sidelog.v1.RecoverGroupRequest
-	(*RecoverGroupResponse)(nil),           // 31: sidelog.v1.RecoverGroupResponse
-	(*OffsetRange)(nil),                    // 32: sidelog.v1.OffsetRange
-	(*RecoverMetaRequest)(nil),             // 33: sidelog.v1.RecoverMetaRequest
-	(*RecoverMetaResponse)(nil),            // 34: sidelog.v1.RecoverMetaResponse
-	(*RevokedCertificate)(nil),             // 35: sidelog.v1.RevokedCertificate
-	(*RevokedCertificates)(nil),            // 36: sidelog.v1.RevokedCertificates
-	(*ListRevokedCertificatesRequest)(nil), // 37: sidelog.v1.ListRevokedCertificatesRequest
-	(*Error)(nil),                          // 38: sidelog.v1.Error
-	(*Retention)(nil),                      // 39: sidelog.v1.Retention
-	(*Overview)(nil),                       // 40: sidelog.v1.Overview
-	(*GroupOverview)(nil),                  // 41: sidelog.v1.GroupOverview
+	(*WatchRoutesRequest)(nil),             // 10: sidelog.v1.WatchRoutesRequest
+	(*RouteChanges)(nil),                   // 11: sidelog.v1.RouteChanges
+	(*SetReplicaCountRequest)(nil),         // 12: sidelog.v1.SetReplicaCountRequest
+	(*MoveLeaderRequest)(nil),              // 13: sidelog.v1.MoveLeaderRequest
+	(*MoveReplicaRequest)(nil),             // 14: sidelog.v1.MoveReplicaRequest
+	(*GetClusterStatusRequest)(nil),        // 15: sidelog.v1.GetClusterStatusRequest
+	(*GroupIDRange)(nil),                   // 16: sidelog.v1.GroupIDRange
+	(*GroupIDHistory)(nil),                 // 17: sidelog.v1.GroupIDHistory
+	(*GetOverviewRequest)(nil),             // 18: sidelog.v1.GetOverviewRequest
+	(*GetGroupOverviewRequest)(nil),        // 19: sidelog.v1.GetGroupOverviewRequest
+	(*ClusterStatus)(nil),                  // 20: sidelog.v1.ClusterStatus
+	(*GroupHealth)(nil),                    // 21: sidelog.v1.GroupHealth
+	(*VerificationStatus)(nil),             // 22: sidelog.v1.VerificationStatus
+	(*GetNodeStatusRequest)(nil),           // 23: sidelog.v1.GetNodeStatusRequest
+	(*NodeStatus)(nil),                     // 24: sidelog.v1.NodeStatus
+	(*SetNodeStateRequest)(nil),            // 25: sidelog.v1.SetNodeStateRequest
+	(*OmitLostNodeRequest)(nil),            // 26: sidelog.v1.OmitLostNodeRequest
+	(*OmitLostNodeResponse)(nil),           // 27: sidelog.v1.OmitLostNodeResponse
+	(*CheckSafeToStopRequest)(nil),         // 28: sidelog.v1.CheckSafeToStopRequest
+	(*CheckSafeToStopResponse)(nil),        // 29: sidelog.v1.CheckSafeToStopResponse
+	(*VerifyRequest)(nil),                  // 30: sidelog.v1.VerifyRequest
+	(*VerifyResponse)(nil),                 // 31: sidelog.v1.VerifyResponse
+	(*RecoverGroupRequest)(nil),            // 32: sidelog.v1.RecoverGroupRequest
+	(*RecoverGroupResponse)(nil),           // 33: sidelog.v1.RecoverGroupResponse
+	(*OffsetRange)(nil),                    // 34: sidelog.v1.OffsetRange
+	(*RecoverMetaRequest)(nil),             // 35: sidelog.v1.RecoverMetaRequest
+	(*RecoverMetaResponse)(nil),            // 36: sidelog.v1.RecoverMetaResponse
+	(*RevokedCertificate)(nil),             // 37: sidelog.v1.RevokedCertificate
+	(*RevokedCertificates)(nil),            // 38: sidelog.v1.RevokedCertificates
+	(*ListRevokedCertificatesRequest)(nil), // 39: sidelog.v1.ListRevokedCertificatesRequest
+	(*Error)(nil),                          // 40: sidelog.v1.Error
+	(*Retention)(nil),                      // 41: sidelog.v1.Retention
+	(*Overview)(nil),                       // 42: sidelog.v1.Overview
+	(*GroupOverview)(nil),                  // 43: sidelog.v1.GroupOverview
 }
 var file_api_cluster_proto_depIdxs = []int32{
-	38, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
+	40, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
 	3,  // 1: sidelog.v1.Routes.routes:type_name -> sidelog.v1.Route
-	14, // 2: sidelog.v1.GroupIDHistory.ranges:type_name -> sidelog.v1.GroupIDRange
-	22, // 3: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
-	39, // 4: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
-	19, // 5: sidelog.v1.ClusterStatus.unhealthy_groups:type_name -> sidelog.v1.GroupHealth
-	19, // 6: sidelog.v1.ClusterStatus.meta_group:type_name -> sidelog.v1.GroupHealth
-	20, // 7: sidelog.v1.ClusterStatus.verification:type_name -> sidelog.v1.VerificationStatus
-	15, // 8: sidelog.v1.ClusterStatus.group_id_history:type_name -> sidelog.v1.GroupIDHistory
-	40, // 9: sidelog.v1.ClusterStatus.overview:type_name -> sidelog.v1.Overview
-	29, // 10: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
-	0,  // 11: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
-	0,  // 12: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
-	22, // 13: sidelog.v1.OmitLostNodeResponse.node:type_name -> sidelog.v1.NodeStatus
-	32, // 14: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
-	32, // 15: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
-	35, // 16: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
-	1,  // 17: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
-	5,  // 18: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
-	6,  // 19: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
-	8,  // 20: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
-	9,  // 21: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
-	10, // 22: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
-	11, // 23: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
-	12, // 24: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
-	39, // 25: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
-	13, // 26: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
-	16, // 27: sidelog.v1.Cluster.GetOverview:input_type -> sidelog.v1.GetOverviewRequest
-	17, // 28: sidelog.v1.Cluster.GetGroupOverview:input_type -> sidelog.v1.GetGroupOverviewRequest
-	21, // 29: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
-	23, // 30: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
-	24, // 31: sidelog.v1.Cluster.OmitLostNode:input_type -> sidelog.v1.OmitLostNodeRequest
-	26, // 32: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
-	28, // 33: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
-	30, // 34: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
-	33, // 35: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
-	35, // 36: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
-	37, // 37: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
-	2,  // 38: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 39: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 40: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 41: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 42: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	3,  // 43: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	3,  // 44: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
-	3,  // 45: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
-	39, // 46: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	18, // 47: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	18, // 48: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
-	41, // 49: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
-	22, // 50: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	22, // 51: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	25, // 52: sidelog.v1.Cluster.OmitLostNode:output_type -> sidelog.v1.OmitLostNodeResponse
-	27, // 53: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	29, // 54: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	31, // 55: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
-	34, // 56: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
-	36, // 57: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
-	36, // 58: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
-	38, // [38:59] is the sub-list for method output_type
-	17, // [17:38] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 2: sidelog.v1.RouteChanges.removed:type_name -> sidelog.v1.Route
+	3,  // 3: sidelog.v1.RouteChanges.routes:type_name -> sidelog.v1.Route
+	16, // 4: sidelog.v1.GroupIDHistory.ranges:type_name -> sidelog.v1.GroupIDRange
+	24, // 5: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
+	41, // 6: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
+	21, // 7: sidelog.v1.ClusterStatus.unhealthy_groups:type_name -> sidelog.v1.GroupHealth
+	21, // 8: sidelog.v1.ClusterStatus.meta_group:type_name -> sidelog.v1.GroupHealth
+	22, // 9: sidelog.v1.ClusterStatus.verification:type_name -> sidelog.v1.VerificationStatus
+	17, // 10: sidelog.v1.ClusterStatus.group_id_history:type_name -> sidelog.v1.GroupIDHistory
+	42, // 11: sidelog.v1.ClusterStatus.overview:type_name -> sidelog.v1.Overview
+	31, // 12: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
+	0,  // 13: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
+	0,  // 14: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
+	24, // 15: sidelog.v1.OmitLostNodeResponse.node:type_name -> sidelog.v1.NodeStatus
+	34, // 16: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
+	34, // 17: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
+	37, // 18: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
+	1,  // 19: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
+	5,  // 20: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
+	6,  // 21: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
+	8,  // 22: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
+	9,  // 23: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
+	10, // 24: sidelog.v1.Cluster.WatchRoutes:input_type -> sidelog.v1.WatchRoutesRequest
+	12, // 25: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
+	13, // 26: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
+	14, // 27: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
+	41, // 28: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
+	15, // 29: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
+	18, // 30: sidelog.v1.Cluster.GetOverview:input_type -> sidelog.v1.GetOverviewRequest
+	19, // 31: sidelog.v1.Cluster.GetGroupOverview:input_type -> sidelog.v1.GetGroupOverviewRequest
+	23, // 32: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
+	25, // 33: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
+	26, // 34: sidelog.v1.Cluster.OmitLostNode:input_type -> sidelog.v1.OmitLostNodeRequest
+	28, // 35: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
+	30, // 36: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
+	32, // 37: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
+	35, // 38: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
+	37, // 39: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
+	39, // 40: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
+	2,  // 41: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 42: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 43: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 44: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 45: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	11, // 46: sidelog.v1.Cluster.WatchRoutes:output_type -> sidelog.v1.RouteChanges
+	3,  // 47: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	3,  // 48: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
+	3,  // 49: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
+	41, // 50: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	20, // 51: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	20, // 52: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
+	43, // 53: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
+	24, // 54: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	24, // 55: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	27, // 56: sidelog.v1.Cluster.OmitLostNode:output_type -> sidelog.v1.OmitLostNodeResponse
+	29, // 57: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	31, // 58: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	33, // 59: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	36, // 60: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	38, // 61: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
+	38, // 62: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
+	41, // [41:63] is the sub-list for method output_type
+	19, // [19:41] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -3323,15 +3515,15 @@ func file_api_cluster_proto_init() {
 	file_api_error_proto_init()
 	file_api_log_proto_init()
 	file_api_overview_proto_init()
-	file_api_cluster_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_cluster_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[23].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

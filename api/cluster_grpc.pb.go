@@ -24,6 +24,7 @@ const (
 	Cluster_DeleteGroup_FullMethodName             = "/sidelog.v1.Cluster/DeleteGroup"
 	Cluster_ResolveGroups_FullMethodName           = "/sidelog.v1.Cluster/ResolveGroups"
 	Cluster_ListGroups_FullMethodName              = "/sidelog.v1.Cluster/ListGroups"
+	Cluster_WatchRoutes_FullMethodName             = "/sidelog.v1.Cluster/WatchRoutes"
 	Cluster_SetReplicaCount_FullMethodName         = "/sidelog.v1.Cluster/SetReplicaCount"
 	Cluster_MoveLeader_FullMethodName              = "/sidelog.v1.Cluster/MoveLeader"
 	Cluster_MoveReplica_FullMethodName             = "/sidelog.v1.Cluster/MoveReplica"
@@ -57,6 +58,10 @@ type ClusterClient interface {
 	ResolveGroups(ctx context.Context, in *ResolveGroupsRequest, opts ...grpc.CallOption) (*Routes, error)
 	// ListGroups returns one page of routes, ordered by name.
 	ListGroups(ctx context.Context, in *ListGroupsRequest, opts ...grpc.CallOption) (*Routes, error)
+	// WatchRoutes sends the selected routes, and then their changes, about a second after they happen. A route that
+	// changes several times meanwhile is sent once. An idle stream has an empty message every 2 s.
+	// After CODE_UNAVAILABLE, call any node again with the last version.
+	WatchRoutes(ctx context.Context, in *WatchRoutesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RouteChanges], error)
 	SetReplicaCount(ctx context.Context, in *SetReplicaCountRequest, opts ...grpc.CallOption) (*Route, error)
 	// MoveLeader transfers a group's leadership. Balancing then leaves the group alone for an hour.
 	MoveLeader(ctx context.Context, in *MoveLeaderRequest, opts ...grpc.CallOption) (*Route, error)
@@ -151,6 +156,25 @@ func (c *clusterClient) ListGroups(ctx context.Context, in *ListGroupsRequest, o
 	}
 	return out, nil
 }
+
+func (c *clusterClient) WatchRoutes(ctx context.Context, in *WatchRoutesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[RouteChanges], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Cluster_ServiceDesc.Streams[0], Cluster_WatchRoutes_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchRoutesRequest, RouteChanges]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Cluster_WatchRoutesClient = grpc.ServerStreamingClient[RouteChanges]
 
 func (c *clusterClient) SetReplicaCount(ctx context.Context, in *SetReplicaCountRequest, opts ...grpc.CallOption) (*Route, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -327,6 +351,10 @@ type ClusterServer interface {
 	ResolveGroups(context.Context, *ResolveGroupsRequest) (*Routes, error)
 	// ListGroups returns one page of routes, ordered by name.
 	ListGroups(context.Context, *ListGroupsRequest) (*Routes, error)
+	// WatchRoutes sends the selected routes, and then their changes, about a second after they happen. A route that
+	// changes several times meanwhile is sent once. An idle stream has an empty message every 2 s.
+	// After CODE_UNAVAILABLE, call any node again with the last version.
+	WatchRoutes(*WatchRoutesRequest, grpc.ServerStreamingServer[RouteChanges]) error
 	SetReplicaCount(context.Context, *SetReplicaCountRequest) (*Route, error)
 	// MoveLeader transfers a group's leadership. Balancing then leaves the group alone for an hour.
 	MoveLeader(context.Context, *MoveLeaderRequest) (*Route, error)
@@ -386,6 +414,9 @@ func (UnimplementedClusterServer) ResolveGroups(context.Context, *ResolveGroupsR
 }
 func (UnimplementedClusterServer) ListGroups(context.Context, *ListGroupsRequest) (*Routes, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListGroups not implemented")
+}
+func (UnimplementedClusterServer) WatchRoutes(*WatchRoutesRequest, grpc.ServerStreamingServer[RouteChanges]) error {
+	return status.Error(codes.Unimplemented, "method WatchRoutes not implemented")
 }
 func (UnimplementedClusterServer) SetReplicaCount(context.Context, *SetReplicaCountRequest) (*Route, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetReplicaCount not implemented")
@@ -545,6 +576,17 @@ func _Cluster_ListGroups_Handler(srv interface{}, ctx context.Context, dec func(
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Cluster_WatchRoutes_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WatchRoutesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ClusterServer).WatchRoutes(m, &grpc.GenericServerStream[WatchRoutesRequest, RouteChanges]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Cluster_WatchRoutesServer = grpc.ServerStreamingServer[RouteChanges]
 
 func _Cluster_SetReplicaCount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetReplicaCountRequest)
@@ -926,6 +968,12 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Cluster_ListRevokedCertificates_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "WatchRoutes",
+			Handler:       _Cluster_WatchRoutes_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "api/cluster.proto",
 }

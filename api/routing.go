@@ -1,5 +1,10 @@
 package api
 
+import "time"
+
+// RouteHeartbeatInterval is the silence after which a WatchRoutes stream sends an empty message.
+const RouteHeartbeatInterval = 2 * time.Second
+
 // RoutingKey is the gRPC metadata key and the HTTP header that says what a node
 // does with a request that another node must serve.
 const RoutingKey = "sidelog-routing"

@@ -17,6 +17,7 @@ func newGroupCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("group", "Create, inspect and change groups",
 		newGroupCreateCommand(options),
 		newGroupListCommand(options),
+		newGroupWatchCommand(options),
 		newGroupStatusCommand(options),
 		newGroupSetCommand(options),
 		newMoveLeaderCommand(options),

@@ -54,13 +54,13 @@ func (r *retryReporter) interceptStream(ctx context.Context, description *grpc.S
 ) (grpc.ClientStream, error) {
 	stream, err := open(ctx, description, connection, method, options...)
 	r.reportFailure(api.AsError(err), r.updateOutage(method, err != nil))
-	if err == nil && method == api.Log_Subscribe_FullMethodName {
+	if err == nil && (method == api.Log_Subscribe_FullMethodName || method == api.Cluster_WatchRoutes_FullMethodName) {
 		return reportedSubscription{stream, r}, nil
 	}
 	return stream, err
 }
 
-// reportedSubscription reports the replicas that end a subscription because they cannot deliver.
+// reportedSubscription reports the nodes that end a subscription or a watch because they cannot deliver.
 type reportedSubscription struct {
 	grpc.ClientStream
 	reporter *retryReporter
@@ -72,6 +72,8 @@ func (s reportedSubscription) RecvMsg(message any) error {
 		for _, event := range response.GetEvents() {
 			s.reporter.reportFailure(event.GetError(), retryReportDelay) // The replica has waited for an election.
 		}
+	} else if _, ok := message.(*api.RouteChanges); ok {
+		s.reporter.reportFailure(api.AsError(err), s.reporter.updateOutage("route changes", err != nil))
 	}
 	return err
 }

@@ -59,12 +59,14 @@ const (
 	MainStore
 	// Producers holds the groups' producer tables.
 	Producers
+	// Routes holds the cached routes.
+	Routes
 	shareCount
 )
 
 var shareNumerators = [shareCount]int64{
 	Clients: 23, Appends: 2, Uploads: 7,
-	PeerSends: 3, PeerReceives: 2, PeerPayloads: 3, Backlog: 2, CatchUp: 2, MainStore: 6, Producers: 1,
+	PeerSends: 3, PeerReceives: 2, PeerPayloads: 3, Backlog: 2, CatchUp: 2, MainStore: 6, Producers: 1, Routes: 1,
 }
 
 // Budget is the resident memory that a node may use. The zero value is a budget of 2 GiB.

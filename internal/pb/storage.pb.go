@@ -2441,7 +2441,9 @@ type ReplicaSummary struct {
 	// The replica neither votes nor campaigns until other voters have answered, because its store may have lost writes (I7).
 	WithholdsVote bool `protobuf:"varint,41,opt,name=withholds_vote,json=withholdsVote,proto3" json:"withholds_vote,omitempty"`
 	// As in Checkpoint. deleted is set too.
-	IsRetired     bool `protobuf:"varint,45,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	IsRetired bool `protobuf:"varint,45,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	// The applied writer epoch.
+	Epoch         uint64 `protobuf:"varint,60,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2635,6 +2637,13 @@ func (x *ReplicaSummary) GetIsRetired() bool {
 		return x.IsRetired
 	}
 	return false
+}
+
+func (x *ReplicaSummary) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type MemberProblem struct {
@@ -3094,7 +3103,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
 	"\x10through_sequence\x18\x03 \x01(\x04R\x0fthroughSequence\x12=\n" +
 	"\tproducers\x18\x04 \x03(\v2\x1f.sidelog.internal.ProducerStateR\tproducers\x122\n" +
-	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\xeb\x06\n" +
+	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\x81\a\n" +
 	"\x0eReplicaSummary\x122\n" +
 	"\x05group\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12\x1d\n" +
 	"\n" +
@@ -3126,7 +3135,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x10has_damaged_tail\x18( \x01(\bR\x0ehasDamagedTail\x12%\n" +
 	"\x0ewithholds_vote\x18) \x01(\bR\rwithholdsVote\x12\x1d\n" +
 	"\n" +
-	"is_retired\x18- \x01(\bR\tisRetiredJ\x04\b\r\x10\x0eJ\x04\b\x14\x10\x15\"_\n" +
+	"is_retired\x18- \x01(\bR\tisRetired\x12\x14\n" +
+	"\x05epoch\x18< \x01(\x04R\x05epochJ\x04\b\r\x10\x0eJ\x04\b\x14\x10\x15\"_\n" +
 	"\rMemberProblem\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x123\n" +
 	"\aproblem\x18\x02 \x01(\x0e2\x19.sidelog.internal.ProblemR\aproblem\"\xc5\x03\n" +

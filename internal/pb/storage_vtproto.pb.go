@@ -877,6 +877,7 @@ func (m *ReplicaSummary) CloneVT() *ReplicaSummary {
 	r.HasDamagedTail = m.HasDamagedTail
 	r.WithholdsVote = m.WithholdsVote
 	r.IsRetired = m.IsRetired
+	r.Epoch = m.Epoch
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]*MemberProblem, len(rhs))
 		for k, v := range rhs {
@@ -2358,6 +2359,9 @@ func (this *ReplicaSummary) EqualVT(that *ReplicaSummary) bool {
 		return false
 	}
 	if this.IsRetired != that.IsRetired {
+		return false
+	}
+	if this.Epoch != that.Epoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4718,6 +4722,13 @@ func (m *ReplicaSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.IsRetired {
 		i--
 		if m.IsRetired {
@@ -6113,6 +6124,9 @@ func (m *ReplicaSummary) SizeVT() (n int) {
 	}
 	if m.IsRetired {
 		n += 3
+	}
+	if m.Epoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11825,6 +11839,25 @@ func (m *ReplicaSummary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRetired = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17918,6 +17951,25 @@ func (m *ReplicaSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRetired = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

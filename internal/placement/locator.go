@@ -238,6 +238,14 @@ func runOnLeader[Request, Response any](
 	local func(*leader, context.Context, Request) (*Response, error),
 	remote func(api.ClusterClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
 ) (*Response, error) {
+	return runOnLeaderVia(ctx, s, request, local, api.NewClusterClient, remote)
+}
+
+// runOnLeaderVia is runOnLeader for a method of any service.
+func runOnLeaderVia[Stub, Request, Response any](
+	ctx context.Context, s *Service, request Request, local func(*leader, context.Context, Request) (*Response, error),
+	newStub func(grpc.ClientConnInterface) Stub, remote func(Stub, context.Context, Request, ...grpc.CallOption) (*Response, error),
+) (*Response, error) {
 	if s.node.ClusterID() == 0 {
 		return nil, api.NewNotJoinedError(s.config.Address)
 	}
@@ -251,7 +259,7 @@ func runOnLeader[Request, Response any](
 		forward := func(value string) func(context.Context, pooledChannel) error {
 			return func(ctx context.Context, channel pooledChannel) (err error) {
 				ctx = metadata.AppendToOutgoingContext(api.WithClusterID(ctx, s.node.ClusterID()), forwardedKey, value)
-				response, err = remote(api.NewClusterClient(channel), ctx, request)
+				response, err = remote(newStub(channel), ctx, request)
 				if len(status.Convert(err).Details()) > 0 {
 					answer = api.AsError(err)
 				}

@@ -138,14 +138,19 @@ func (s *Service) applyRecord(mutation *metapb.Mutation, sizeBytes int, isSnapsh
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.replayCost += recordCost + sizeBytes
+	var names []string
 	if isSnapshot {
 		s.catalog, s.replayCost = snapshot, 0
 		s.changes.recordSnapshot(s.nextOffset + 1)
 	} else {
 		s.changes.recordMutation(s.catalog, mutation, s.nextOffset+1)
+		names = s.catalog.ListAffectedNames(mutation)
 		s.catalog.Apply(mutation)
 	}
 	s.nextOffset++
+	if s.publisher != nil {
+		s.publisher.publishRoutes(names, len(mutation.Stores) > 0)
+	}
 	s.changes.recordVersionTime()
 }
 

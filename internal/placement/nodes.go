@@ -34,7 +34,7 @@ func (l *leader) getClusterStatus(ctx context.Context, request *api.GetClusterSt
 		return nil, err
 	}
 	s := l.service
-	l.inspect(func(c *control.Controller) {
+	err = l.inspectForClient(ctx, func(c *control.Controller) {
 		status = c.GetStatus()
 		c.ExplainLiveness(status)
 		status.NextGroupId = s.catalog.NextGroupID // The controller's may belong to an uncommitted range.
@@ -44,6 +44,9 @@ func (l *leader) getClusterStatus(ctx context.Context, request *api.GetClusterSt
 		status.DefaultRetention = s.catalog.DefaultRetention.CloneVT()
 		status.ClusterVersion = max(s.catalog.ClusterVersion, s.node.GetClusterVersion())
 	})
+	if err != nil {
+		return nil, err
+	}
 	status.ClusterId, status.MetaLeader = s.node.ClusterID(), s.config.Address
 	status.MetaGeneration = l.generation
 	for _, node := range status.Nodes {

@@ -8,16 +8,16 @@ import (
 )
 
 func TestLargeLookupDelaysOnlyOtherLargeOnes(t *testing.T) {
-	gate, names, runCount := make(lookupGate, 1), make([]string, namesPerChunk+1), 0
+	gate, runCount := make(requestGate, 1), 0
 	countRun := func() { runCount++ }
 	cancelledCtx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.NoError(t, gate.run(t.Context(), names, func() {
-		require.ErrorIs(t, gate.run(cancelledCtx, names, countRun), context.Canceled)
+	require.NoError(t, gate.run(t.Context(), true, func() {
+		require.ErrorIs(t, gate.run(cancelledCtx, true, countRun), context.Canceled)
 		require.Zero(t, runCount)
-		require.NoError(t, gate.run(t.Context(), names[:namesPerChunk], countRun))
+		require.NoError(t, gate.run(t.Context(), false, countRun))
 	}))
-	require.NoError(t, gate.run(t.Context(), names, countRun))
+	require.NoError(t, gate.run(t.Context(), true, countRun))
 	require.Equal(t, 2, runCount)
 }
 

@@ -26,9 +26,11 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/placement/overview"
+	"github.com/milvale/sidelog/internal/placement/routes"
 )
 
 // DefaultDeadAfter is the default of Config.DeadAfter.
@@ -57,7 +59,10 @@ type Config struct {
 	DeadAfter time.Duration
 	// CountRequests, if set, returns the imports, failed writes and latencies since the process started.
 	CountRequests func() *api.Traffic
-	Logger        *slog.Logger
+	Memory        memory.Budget
+	// Stopping, if set, is closed to end the watches.
+	Stopping <-chan struct{}
+	Logger   *slog.Logger
 }
 
 // Service is one node's part of placement.
@@ -83,8 +88,9 @@ type Service struct {
 	overview           overviewState
 	formerGroups       formerGroupState
 	incompatibilityLog sync.Once
-	// Large lookups take turns to ask the meta leader, and to read the catalog.
-	forwardGate, catalogGate lookupGate
+	routes             *routes.Cache
+	// The clients' costly requests take turns to hold mu, and to read the route table.
+	catalogGate, tableGate requestGate
 
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -100,6 +106,8 @@ type Service struct {
 	changes    changeTable
 	// replayCost estimates the work of reading the records after the last snapshot.
 	replayCost int
+	// publisher is the leader whose route table follows catalog, or nil.
+	publisher *leader
 
 	// roleMu guards the next two fields. Probes read them, and must not wait for the controller.
 	roleMu sync.Mutex
@@ -127,11 +135,12 @@ func Start(config Config) (*Service, error) {
 		namesChecked: make(chan struct{}),
 		wakeReporter: make(chan struct{}, 1),
 		wakeMetaLog:  make(chan struct{}, 1),
-		forwardGate:  make(lookupGate, 1),
-		catalogGate:  make(lookupGate, 1),
+		catalogGate:  make(requestGate, 1),
+		tableGate:    make(requestGate, 1),
 		catalog:      catalog.New(),
 	}
 	s.overview.surveyor = overview.NewSurveyor(config.Node, config.Address, config.CountRequests)
+	s.routes = routes.NewCache(s.fetchRoutes, config.Memory.GetShareBytes(memory.Routes))
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	if err := errors.Join(s.resumeAdoption(s.ctx), s.loadGeneration(s.ctx)); err != nil {
 		s.Close()
@@ -140,6 +149,7 @@ func Start(config Config) (*Service, error) {
 	s.node.SetSuccessorFinder(s.findSuccessors)
 	s.background.Go(s.runReporter)
 	s.background.Go(s.runMetaLog)
+	s.background.Go(func() { s.routes.Run(s.ctx) })
 	s.background.Go(s.runNameCheck)
 	s.background.Go(s.runAddressSearch)
 	if config.UsesCertificates {

@@ -12,7 +12,7 @@ import (
 
 // listStaleGroups merges one page of the catalogs of this node and of the reachable meta replicas.
 func (s *Service) listStaleGroups(ctx context.Context, request *api.ListGroupsRequest) *api.Routes {
-	pages := []*api.Routes{s.listLocalGroups(request)}
+	pages := []*api.Routes{s.listLocalGroups(ctx, request)}
 	if isForwarded(ctx) {
 		return pages[0]
 	}
@@ -24,10 +24,14 @@ func (s *Service) listStaleGroups(ctx context.Context, request *api.ListGroupsRe
 	})...))
 }
 
-func (s *Service) listLocalGroups(request *api.ListGroupsRequest) *api.Routes {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.buildPage(request, s.catalog.BuildRoute)
+// listLocalGroups returns nil if ctx ends first.
+func (s *Service) listLocalGroups(ctx context.Context, request *api.ListGroupsRequest) (page *api.Routes) {
+	_ = s.catalogGate.run(ctx, true, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		page = s.buildPage(request, s.catalog.BuildRoute)
+	})
+	return page
 }
 
 // mergePages ends where the first of the pages that have a successor ends.

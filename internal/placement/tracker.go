@@ -26,7 +26,7 @@ const (
 // replicaState holds the facts of which every change is reported.
 type replicaState struct {
 	replicaID, configIndex         uint64
-	leaderTerm                     uint64 // 0 on a follower
+	leaderTerm, leaderEpoch        uint64 // 0 on a follower
 	isDeleted, isDamaged, isHalted bool
 }
 
@@ -109,7 +109,7 @@ func (r *trackedReplica) buildReport(replica *pb.ReplicaSummary, isLeader, force
 	state.isHalted = replica.HaltCause != ""
 	var load, sizeBytes uint64
 	if isLeader {
-		state.leaderTerm, load, sizeBytes = replica.Term, uint64(r.load), replica.InlineBytes+replica.SideBytes
+		state.leaderTerm, state.leaderEpoch, load, sizeBytes = replica.Term, replica.Epoch, uint64(r.load), replica.InlineBytes+replica.SideBytes
 	}
 	isUnchanged := state == r.state && slices.EqualFunc(replica.Problems, r.problems, (*pb.MemberProblem).EqualVT)
 	isUnchanged = isUnchanged && !r.recordRate.isReportDue() && !differs(load, r.reportedLoad, max(minLoadChange, r.reportedLoad/4))

@@ -131,6 +131,9 @@ func (r *replica) applyEntry(entry *logstore.Entry) {
 		} else if entry.Body.Command != nil {
 			// The clone does not keep the entry's memory alive.
 			applyCommand(&r.state, entry.Body.Command.CloneVT(), entry.Index)
+			if r.leader != nil && entry.Body.Command.GetFence() != nil {
+				r.set.totals.HealthChangeCount++
+			}
 		}
 	}
 	r.decideProposals(entry)

@@ -37,6 +37,7 @@ var rules = map[string]rule{
 
 	api.Cluster_ResolveGroups_FullMethodName:       authorizeLookup,
 	api.Cluster_ListGroups_FullMethodName:          requireOnPrefix(security.RoleRead),
+	api.Cluster_WatchRoutes_FullMethodName:         requireAnywhere(security.RoleRead), // See routeWatchStream.
 	api.Cluster_GetClusterStatus_FullMethodName:    requireAnywhere(security.RoleRead),
 	api.Cluster_GetOverview_FullMethodName:         requireAnywhere(security.RoleRead),
 	api.Cluster_GetGroupOverview_FullMethodName:    requireOnGroup(security.RoleRead),
@@ -136,6 +137,16 @@ func redactRoutes(request *api.ResolveGroupsRequest, response *api.Routes, ident
 			response.Routes[i] = &api.Route{Group: name, Error: api.AsError(err)}
 		}
 	}
+}
+
+// routeWatchStream authorizes the prefix of the WatchRoutes request that it receives.
+type routeWatchStream struct{ *grpcCall }
+
+func (s routeWatchStream) RecvMsg(request any) error {
+	if err := s.grpcCall.RecvMsg(request); err != nil {
+		return err
+	}
+	return requireOnPrefix(security.RoleRead)(getSession(s.ctx), request)
 }
 
 // authorizeCreation lets a writer's import supersede the earlier deletions of its groups.

@@ -231,3 +231,20 @@ func TestForbiddenNameFailsNoOtherNameOfItsLookup(t *testing.T) {
 		requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
 	}
 }
+
+func TestWatchNeedsTheReadRoleOnItsPrefix(t *testing.T) {
+	t.Parallel()
+	directory := createCertificates(t).OutputDirectory
+	c := startCluster(t, Config{CertDirectory: directory})
+	cluster := api.NewClusterClient(newTLSCaller(t, directory, "reader").dial(c.addresses[0]))
+	receiveFirst := func(prefix string) error {
+		stream, err := cluster.WatchRoutes(t.Context(), &api.WatchRoutesRequest{Prefix: prefix})
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		return err
+	}
+	for _, prefix := range []string{"", "tea", "other"} {
+		requireCode(t, api.Code_CODE_PERMISSION_DENIED, receiveFirst(prefix))
+	}
+	require.Eventually(t, func() bool { return receiveFirst("team.") == nil }, time.Minute, 50*time.Millisecond)
+}

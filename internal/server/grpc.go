@@ -101,7 +101,11 @@ func (s *server) runStream(stream *grpcCall, service any, handler grpc.StreamHan
 	if err := authorizeRPC(getSession(stream.ctx), stream.method, nil); err != nil {
 		return s.metrics.countError(err)
 	}
-	err := handler(service, stream)
+	var authorized grpc.ServerStream = stream
+	if stream.method == api.Cluster_WatchRoutes_FullMethodName {
+		authorized = routeWatchStream{stream}
+	}
+	err := handler(service, authorized)
 	if stream.Context().Err() != nil {
 		// Cancellation is how a client ends a stream, not a failure.
 		return err

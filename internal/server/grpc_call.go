@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/placement/routes"
 )
 
 // streamCallBytes covers the several goroutines of a streaming call.
@@ -114,6 +115,8 @@ func (s *server) runCall(stream grpc.ServerStream, method string, description *g
 			return s.metrics.countError(err)
 		}
 		call.useReserve(s.clientMemory.peers)
+	case method == api.Cluster_WatchRoutes_FullMethodName:
+		call.ownPool, call.ownBytes = s.clientMemory.subscriptions, streamCallBytes+routes.WatchBytes
 	case isControlMethod(method):
 		call.useReserve(s.clientMemory.control)
 	case method == api.Log_Subscribe_FullMethodName:

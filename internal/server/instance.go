@@ -58,6 +58,7 @@ func (s *server) openInstance() (*instance, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)
 	}
+	stopping := make(chan struct{})
 	service, err := placement.Start(placement.Config{
 		Node:             opened,
 		Address:          config.Advertise,
@@ -66,6 +67,8 @@ func (s *server) openInstance() (*instance, error) {
 		DialOptions:      append(s.getGRPCDialOptions(), grpc.WithChainUnaryInterceptor(attachAdminOrigin)),
 		DeadAfter:        config.DeadAfter,
 		UsesCertificates: s.credentials != nil,
+		Memory:           s.budget,
+		Stopping:         stopping,
 		CountRequests:    s.metrics.countRequests,
 		Logger:           config.Logger,
 	})
@@ -75,7 +78,7 @@ func (s *server) openInstance() (*instance, error) {
 	}
 	i := &instance{
 		server: s, node: opened, placement: service,
-		grpcListener: newConnListener(), health: health.NewServer(), stopping: make(chan struct{}),
+		grpcListener: newConnListener(), health: health.NewServer(), stopping: stopping,
 	}
 	i.log = &logService{
 		node: opened, address: config.Advertise, limits: s.limits, metrics: s.metrics, stopping: i.stopping,

@@ -55,10 +55,10 @@ type group struct {
 	isOnTarget   bool  // the members are exactly the target's voters
 	allHolders   uint8 // holders once all replicas exist; 0 after a membership change
 
-	leader, term    uint64
-	sizeBytes, load uint64
-	recordRate      uint64 // records per second
-	observed        observation
+	leader, term, epoch uint64
+	sizeBytes, load     uint64
+	recordRate          uint64 // records per second
+	observed            observation
 	// Balancing leaves the group alone until pinDeadline, which an operator's move sets.
 	pinDeadline time.Time
 	// requestedLeader is the receiver of the last MoveLeader, or 0.
@@ -116,6 +116,7 @@ type Controller struct {
 	health       healthTracker
 	predecessors predecessorTable
 	queue        reconcileQueue
+	routeChanges routeChanges
 
 	// issuerToken is 0 until this controller has started its api.GroupIDRange.
 	issuerToken                        uint64

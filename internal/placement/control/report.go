@@ -148,9 +148,11 @@ func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group
 	}
 	// Until its first election ends, a new group's leader is the member chosen to campaign.
 	hasSteppedDown := g.leader == s.record.Id && g.campaignDeadline.IsZero()
-	if replica.Term >= g.term && (replica.LeaderStoreId != 0 || hasSteppedDown) {
-		g.leader, g.term = replica.LeaderStoreId, replica.Term
+	leader, term := g.leader, g.term
+	if replica.Term >= term && (replica.LeaderStoreId != 0 || hasSteppedDown) {
+		leader, term = replica.LeaderStoreId, replica.Term
 	}
+	c.setLeadership(g, leader, term, max(g.epoch, replica.Epoch))
 	if g.needsReconciling() {
 		c.queue.delay(g)
 	}
@@ -178,6 +180,7 @@ func (c *Controller) observeConfig(g *group, config *pb.Descriptor) {
 	}
 	// A replica that has not learned of its displaced name still reports the former one.
 	g.config, g.isRecorded = config.WithName(g.config.Name), false
+	c.routeChanges.names = append(c.routeChanges.names, g.config.Name)
 	for _, member := range config.Members {
 		g.dropUnlistedHolder(member.StoreId)
 	}

@@ -141,6 +141,7 @@ func (c *Controller) refreshCandidates() {
 		candidates = append(candidates, c.getCandidate(s))
 	}
 	c.allocator.SetCandidates(candidates)
+	c.routeChanges.hasCheckedLiveness = true
 	if !c.warm && (allLive || c.now.Sub(c.startTime) >= livenessTimeout/2) {
 		c.warm, c.nextSweep = true, c.now
 	}

@@ -1901,6 +1901,553 @@ func (x *RunActionsResponse) GetResults() []*ActionResult {
 	return nil
 }
 
+// RouteEntry is a sidelog.v1.Route that names stores instead of addresses. group_id is 0 if the name does not exist.
+type RouteEntry struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	GroupId uint64                 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The voters, and then the learners.
+	StoreIds           []uint64 `protobuf:"fixed64,3,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
+	VoterCount         uint32   `protobuf:"varint,4,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	ReplicaCount       uint32   `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderStoreId      uint64   `protobuf:"fixed64,6,opt,name=leader_store_id,json=leaderStoreId,proto3" json:"leader_store_id,omitempty"`
+	Term               uint64   `protobuf:"varint,7,opt,name=term,proto3" json:"term,omitempty"`
+	Epoch              uint64   `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	HasDeletionAttempt bool     `protobuf:"varint,9,opt,name=has_deletion_attempt,json=hasDeletionAttempt,proto3" json:"has_deletion_attempt,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RouteEntry) Reset() {
+	*x = RouteEntry{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteEntry) ProtoMessage() {}
+
+func (x *RouteEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteEntry.ProtoReflect.Descriptor instead.
+func (*RouteEntry) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RouteEntry) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RouteEntry) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *RouteEntry) GetStoreIds() []uint64 {
+	if x != nil {
+		return x.StoreIds
+	}
+	return nil
+}
+
+func (x *RouteEntry) GetVoterCount() uint32 {
+	if x != nil {
+		return x.VoterCount
+	}
+	return 0
+}
+
+func (x *RouteEntry) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *RouteEntry) GetLeaderStoreId() uint64 {
+	if x != nil {
+		return x.LeaderStoreId
+	}
+	return 0
+}
+
+func (x *RouteEntry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RouteEntry) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RouteEntry) GetHasDeletionAttempt() bool {
+	if x != nil {
+		return x.HasDeletionAttempt
+	}
+	return false
+}
+
+// RouteCursor is a position among the changes of one routes.Table.
+type RouteCursor struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	TableId uint64                 `protobuf:"fixed64,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The table's version when the reader began at version 0. The reader needs no removal up to it.
+	StartVersion  uint64 `protobuf:"varint,3,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteCursor) Reset() {
+	*x = RouteCursor{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteCursor) ProtoMessage() {}
+
+func (x *RouteCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteCursor.ProtoReflect.Descriptor instead.
+func (*RouteCursor) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *RouteCursor) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *RouteCursor) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RouteCursor) GetStartVersion() uint64 {
+	if x != nil {
+		return x.StartVersion
+	}
+	return 0
+}
+
+// RouteDirectory describes the stores that route entries name.
+type RouteDirectory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each change.
+	Id            uint64            `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Stores        map[uint64]*Store `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	LiveStores    map[uint64]bool   `protobuf:"bytes,3,rep,name=live_stores,json=liveStores,proto3" json:"live_stores,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteDirectory) Reset() {
+	*x = RouteDirectory{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteDirectory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteDirectory) ProtoMessage() {}
+
+func (x *RouteDirectory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteDirectory.ProtoReflect.Descriptor instead.
+func (*RouteDirectory) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *RouteDirectory) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RouteDirectory) GetStores() map[uint64]*Store {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *RouteDirectory) GetLiveStores() map[uint64]bool {
+	if x != nil {
+		return x.LiveStores
+	}
+	return nil
+}
+
+// RouteQuery asks for the changes after cursor. The other fields are as in sidelog.v1.WatchRoutesRequest.
+type RouteQuery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cursor        *RouteCursor           `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Prefix        string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	NodeAddress   string                 `protobuf:"bytes,3,opt,name=node_address,json=nodeAddress,proto3" json:"node_address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteQuery) Reset() {
+	*x = RouteQuery{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteQuery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteQuery) ProtoMessage() {}
+
+func (x *RouteQuery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteQuery.ProtoReflect.Descriptor instead.
+func (*RouteQuery) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RouteQuery) GetCursor() *RouteCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *RouteQuery) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *RouteQuery) GetNodeAddress() string {
+	if x != nil {
+		return x.NodeAddress
+	}
+	return ""
+}
+
+// RoutePage is as sidelog.v1.RouteChanges.
+type RoutePage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	IsReset bool                   `protobuf:"varint,1,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	Removed []*RouteEntry          `protobuf:"bytes,2,rep,name=removed,proto3" json:"removed,omitempty"`
+	Entries []*RouteEntry          `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Absent while a new meta leader awaits the first reports.
+	Cursor        *RouteCursor `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	IsCurrent     bool         `protobuf:"varint,5,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RoutePage) Reset() {
+	*x = RoutePage{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoutePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoutePage) ProtoMessage() {}
+
+func (x *RoutePage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoutePage.ProtoReflect.Descriptor instead.
+func (*RoutePage) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RoutePage) GetIsReset() bool {
+	if x != nil {
+		return x.IsReset
+	}
+	return false
+}
+
+func (x *RoutePage) GetRemoved() []*RouteEntry {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
+func (x *RoutePage) GetEntries() []*RouteEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *RoutePage) GetCursor() *RouteCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *RoutePage) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
+	}
+	return false
+}
+
+type FetchRoutesRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The state of the sender's cache: the previous response's cursor, and the ID of its directory.
+	Cursor      *RouteCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	DirectoryId uint64       `protobuf:"fixed64,3,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
+	// The names that the cache lacks.
+	Names         []string      `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	Queries       []*RouteQuery `protobuf:"bytes,5,rep,name=queries,proto3" json:"queries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchRoutesRequest) Reset() {
+	*x = FetchRoutesRequest{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchRoutesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchRoutesRequest) ProtoMessage() {}
+
+func (x *FetchRoutesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchRoutesRequest.ProtoReflect.Descriptor instead.
+func (*FetchRoutesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *FetchRoutesRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *FetchRoutesRequest) GetCursor() *RouteCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *FetchRoutesRequest) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
+}
+
+func (x *FetchRoutesRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *FetchRoutesRequest) GetQueries() []*RouteQuery {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+// FetchRoutesResponse reflects every change that was acknowledged before the request arrived.
+type FetchRoutesResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor *RouteCursor           `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// Absent if the request has its ID.
+	Directory *RouteDirectory `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	// The names that changed after the request's cursor. With is_reset, any name may have.
+	ChangedNames []string `protobuf:"bytes,3,rep,name=changed_names,json=changedNames,proto3" json:"changed_names,omitempty"`
+	IsReset      bool     `protobuf:"varint,4,opt,name=is_reset,json=isReset,proto3" json:"is_reset,omitempty"`
+	// One for each name, and one for each query, in order.
+	Entries        []*RouteEntry `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	Pages          []*RoutePage  `protobuf:"bytes,6,rep,name=pages,proto3" json:"pages,omitempty"`
+	CatalogVersion uint64        `protobuf:"varint,7,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FetchRoutesResponse) Reset() {
+	*x = FetchRoutesResponse{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchRoutesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchRoutesResponse) ProtoMessage() {}
+
+func (x *FetchRoutesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchRoutesResponse.ProtoReflect.Descriptor instead.
+func (*FetchRoutesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *FetchRoutesResponse) GetCursor() *RouteCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *FetchRoutesResponse) GetDirectory() *RouteDirectory {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+func (x *FetchRoutesResponse) GetChangedNames() []string {
+	if x != nil {
+		return x.ChangedNames
+	}
+	return nil
+}
+
+func (x *FetchRoutesResponse) GetIsReset() bool {
+	if x != nil {
+		return x.IsReset
+	}
+	return false
+}
+
+func (x *FetchRoutesResponse) GetEntries() []*RouteEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *FetchRoutesResponse) GetPages() []*RoutePage {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *FetchRoutesResponse) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
 type ResolveLocallyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1911,7 +2458,7 @@ type ResolveLocallyRequest struct {
 
 func (x *ResolveLocallyRequest) Reset() {
 	*x = ResolveLocallyRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2470,7 @@ func (x *ResolveLocallyRequest) String() string {
 func (*ResolveLocallyRequest) ProtoMessage() {}
 
 func (x *ResolveLocallyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[19]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2483,7 @@ func (x *ResolveLocallyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveLocallyRequest.ProtoReflect.Descriptor instead.
 func (*ResolveLocallyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{19}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ResolveLocallyRequest) GetClusterId() uint64 {
@@ -1968,7 +2515,7 @@ type ListReplicasRequest struct {
 
 func (x *ListReplicasRequest) Reset() {
 	*x = ListReplicasRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2527,7 @@ func (x *ListReplicasRequest) String() string {
 func (*ListReplicasRequest) ProtoMessage() {}
 
 func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[20]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2540,7 @@ func (x *ListReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ListReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{20}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListReplicasRequest) GetRecipient() *Recipient {
@@ -2035,7 +2582,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2594,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[21]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2607,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{21}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SurveyRequest) GetRecipient() *Recipient {
@@ -2089,7 +2636,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2648,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[22]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2661,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{22}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SurveyResponse) GetStatus() *api.NodeStatus {
@@ -2148,7 +2695,7 @@ type CollectOverviewRequest struct {
 
 func (x *CollectOverviewRequest) Reset() {
 	*x = CollectOverviewRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2707,7 @@ func (x *CollectOverviewRequest) String() string {
 func (*CollectOverviewRequest) ProtoMessage() {}
 
 func (x *CollectOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[23]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2720,7 @@ func (x *CollectOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectOverviewRequest.ProtoReflect.Descriptor instead.
 func (*CollectOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{23}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CollectOverviewRequest) GetRecipient() *Recipient {
@@ -2201,7 +2748,7 @@ type ListReplicasResponse struct {
 
 func (x *ListReplicasResponse) Reset() {
 	*x = ListReplicasResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2760,7 @@ func (x *ListReplicasResponse) String() string {
 func (*ListReplicasResponse) ProtoMessage() {}
 
 func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[24]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2773,7 @@ func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{24}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListReplicasResponse) GetReplicas() []*pb.ReplicaSummary {
@@ -2254,7 +2801,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2813,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[25]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2826,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{25}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *IndexRange) GetGroupId() uint64 {
@@ -2313,7 +2860,7 @@ type CheckReplicasRequest struct {
 
 func (x *CheckReplicasRequest) Reset() {
 	*x = CheckReplicasRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2872,7 @@ func (x *CheckReplicasRequest) String() string {
 func (*CheckReplicasRequest) ProtoMessage() {}
 
 func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[26]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2885,7 @@ func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CheckReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{26}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CheckReplicasRequest) GetRecipient() *Recipient {
@@ -2365,7 +2912,7 @@ type CheckResult struct {
 
 func (x *CheckResult) Reset() {
 	*x = CheckResult{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2924,7 @@ func (x *CheckResult) String() string {
 func (*CheckResult) ProtoMessage() {}
 
 func (x *CheckResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[27]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2937,7 @@ func (x *CheckResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResult.ProtoReflect.Descriptor instead.
 func (*CheckResult) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{27}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CheckResult) GetError() *api.Error {
@@ -2417,7 +2964,7 @@ type CheckReplicasResponse struct {
 
 func (x *CheckReplicasResponse) Reset() {
 	*x = CheckReplicasResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2976,7 @@ func (x *CheckReplicasResponse) String() string {
 func (*CheckReplicasResponse) ProtoMessage() {}
 
 func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[28]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2989,7 @@ func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CheckReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{28}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CheckReplicasResponse) GetResults() []*CheckResult {
@@ -2461,7 +3008,7 @@ type FindOrphansResponse struct {
 
 func (x *FindOrphansResponse) Reset() {
 	*x = FindOrphansResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2473,7 +3020,7 @@ func (x *FindOrphansResponse) String() string {
 func (*FindOrphansResponse) ProtoMessage() {}
 
 func (x *FindOrphansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2486,7 +3033,7 @@ func (x *FindOrphansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOrphansResponse.ProtoReflect.Descriptor instead.
 func (*FindOrphansResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{29}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindOrphansResponse) GetFileNames() []string {
@@ -2506,7 +3053,7 @@ type RevokeNamesRequest struct {
 
 func (x *RevokeNamesRequest) Reset() {
 	*x = RevokeNamesRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +3065,7 @@ func (x *RevokeNamesRequest) String() string {
 func (*RevokeNamesRequest) ProtoMessage() {}
 
 func (x *RevokeNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +3078,7 @@ func (x *RevokeNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNamesRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNamesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{30}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RevokeNamesRequest) GetRecipient() *Recipient {
@@ -2556,7 +3103,7 @@ type RevokeNamesResponse struct {
 
 func (x *RevokeNamesResponse) Reset() {
 	*x = RevokeNamesResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2568,7 +3115,7 @@ func (x *RevokeNamesResponse) String() string {
 func (*RevokeNamesResponse) ProtoMessage() {}
 
 func (x *RevokeNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2581,7 +3128,7 @@ func (x *RevokeNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNamesResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNamesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{31}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{38}
 }
 
 type ReadCopyRequest struct {
@@ -2594,7 +3141,7 @@ type ReadCopyRequest struct {
 
 func (x *ReadCopyRequest) Reset() {
 	*x = ReadCopyRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +3153,7 @@ func (x *ReadCopyRequest) String() string {
 func (*ReadCopyRequest) ProtoMessage() {}
 
 func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +3166,7 @@ func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCopyRequest.ProtoReflect.Descriptor instead.
 func (*ReadCopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{32}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReadCopyRequest) GetRecipient() *Recipient {
@@ -2649,7 +3196,7 @@ type FormerGroups struct {
 
 func (x *FormerGroups) Reset() {
 	*x = FormerGroups{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2661,7 +3208,7 @@ func (x *FormerGroups) String() string {
 func (*FormerGroups) ProtoMessage() {}
 
 func (x *FormerGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2674,7 +3221,7 @@ func (x *FormerGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGroups.ProtoReflect.Descriptor instead.
 func (*FormerGroups) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{33}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FormerGroups) GetGroups() []*pb.Descriptor {
@@ -2706,7 +3253,7 @@ type AdoptGroupsResponse struct {
 
 func (x *AdoptGroupsResponse) Reset() {
 	*x = AdoptGroupsResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +3265,7 @@ func (x *AdoptGroupsResponse) String() string {
 func (*AdoptGroupsResponse) ProtoMessage() {}
 
 func (x *AdoptGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +3278,7 @@ func (x *AdoptGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptGroupsResponse.ProtoReflect.Descriptor instead.
 func (*AdoptGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{34}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{41}
 }
 
 type RecoverReplicaRequest struct {
@@ -2746,7 +3293,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +3305,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +3318,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{35}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RecoverReplicaRequest) GetRecipient() *Recipient {
@@ -2808,7 +3355,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +3367,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +3380,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{36}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Recovery) GetClusterId() uint64 {
@@ -2869,7 +3416,7 @@ type RecoveryState struct {
 
 func (x *RecoveryState) Reset() {
 	*x = RecoveryState{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +3428,7 @@ func (x *RecoveryState) String() string {
 func (*RecoveryState) ProtoMessage() {}
 
 func (x *RecoveryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3441,7 @@ func (x *RecoveryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryState.ProtoReflect.Descriptor instead.
 func (*RecoveryState) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{37}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RecoveryState) GetIsRunning() bool {
@@ -2921,7 +3468,7 @@ type FenceReplicaRequest struct {
 
 func (x *FenceReplicaRequest) Reset() {
 	*x = FenceReplicaRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3480,7 @@ func (x *FenceReplicaRequest) String() string {
 func (*FenceReplicaRequest) ProtoMessage() {}
 
 func (x *FenceReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3493,7 @@ func (x *FenceReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceReplicaRequest.ProtoReflect.Descriptor instead.
 func (*FenceReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{38}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FenceReplicaRequest) GetRecipient() *Recipient {
@@ -2975,7 +3522,7 @@ type FenceReplicaResponse struct {
 
 func (x *FenceReplicaResponse) Reset() {
 	*x = FenceReplicaResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3534,7 @@ func (x *FenceReplicaResponse) String() string {
 func (*FenceReplicaResponse) ProtoMessage() {}
 
 func (x *FenceReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3547,7 @@ func (x *FenceReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceReplicaResponse.ProtoReflect.Descriptor instead.
 func (*FenceReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{39}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FenceReplicaResponse) GetReplica() *pb.ReplicaSummary {
@@ -3027,7 +3574,7 @@ type CountReachableStoresRequest struct {
 
 func (x *CountReachableStoresRequest) Reset() {
 	*x = CountReachableStoresRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[40]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3586,7 @@ func (x *CountReachableStoresRequest) String() string {
 func (*CountReachableStoresRequest) ProtoMessage() {}
 
 func (x *CountReachableStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[40]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3599,7 @@ func (x *CountReachableStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountReachableStoresRequest.ProtoReflect.Descriptor instead.
 func (*CountReachableStoresRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{40}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CountReachableStoresRequest) GetRecipient() *Recipient {
@@ -3078,7 +3625,7 @@ type CountReachableStoresResponse struct {
 
 func (x *CountReachableStoresResponse) Reset() {
 	*x = CountReachableStoresResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[41]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3637,7 @@ func (x *CountReachableStoresResponse) String() string {
 func (*CountReachableStoresResponse) ProtoMessage() {}
 
 func (x *CountReachableStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[41]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3650,7 @@ func (x *CountReachableStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountReachableStoresResponse.ProtoReflect.Descriptor instead.
 func (*CountReachableStoresResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{41}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *CountReachableStoresResponse) GetStoreCount() uint32 {
@@ -3312,7 +3859,61 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"N\n" +
 	"\x12RunActionsResponse\x128\n" +
-	"\aresults\x18\x01 \x03(\v2\x1e.sidelog.internal.ActionResultR\aresults\"N\n" +
+	"\aresults\x18\x01 \x03(\v2\x1e.sidelog.internal.ActionResultR\aresults\"\xa2\x02\n" +
+	"\n" +
+	"RouteEntry\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1b\n" +
+	"\tstore_ids\x18\x03 \x03(\x06R\bstoreIds\x12\x1f\n" +
+	"\vvoter_count\x18\x04 \x01(\rR\n" +
+	"voterCount\x12#\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12&\n" +
+	"\x0fleader_store_id\x18\x06 \x01(\x06R\rleaderStoreId\x12\x12\n" +
+	"\x04term\x18\a \x01(\x04R\x04term\x12\x14\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\x120\n" +
+	"\x14has_deletion_attempt\x18\t \x01(\bR\x12hasDeletionAttempt\"g\n" +
+	"\vRouteCursor\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\x06R\atableId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
+	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\"\xcc\x02\n" +
+	"\x0eRouteDirectory\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12D\n" +
+	"\x06stores\x18\x02 \x03(\v2,.sidelog.internal.RouteDirectory.StoresEntryR\x06stores\x12Q\n" +
+	"\vlive_stores\x18\x03 \x03(\v20.sidelog.internal.RouteDirectory.LiveStoresEntryR\n" +
+	"liveStores\x1aR\n" +
+	"\vStoresEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12-\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.sidelog.internal.StoreR\x05value:\x028\x01\x1a=\n" +
+	"\x0fLiveStoresEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"~\n" +
+	"\n" +
+	"RouteQuery\x125\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x1d.sidelog.internal.RouteCursorR\x06cursor\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12!\n" +
+	"\fnode_address\x18\x03 \x01(\tR\vnodeAddress\"\xec\x01\n" +
+	"\tRoutePage\x12\x19\n" +
+	"\bis_reset\x18\x01 \x01(\bR\aisReset\x126\n" +
+	"\aremoved\x18\x02 \x03(\v2\x1c.sidelog.internal.RouteEntryR\aremoved\x126\n" +
+	"\aentries\x18\x03 \x03(\v2\x1c.sidelog.internal.RouteEntryR\aentries\x125\n" +
+	"\x06cursor\x18\x04 \x01(\v2\x1d.sidelog.internal.RouteCursorR\x06cursor\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\x05 \x01(\bR\tisCurrent\"\xdb\x01\n" +
+	"\x12FetchRoutesRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x125\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x1d.sidelog.internal.RouteCursorR\x06cursor\x12!\n" +
+	"\fdirectory_id\x18\x03 \x01(\x06R\vdirectoryId\x12\x14\n" +
+	"\x05names\x18\x04 \x03(\tR\x05names\x126\n" +
+	"\aqueries\x18\x05 \x03(\v2\x1c.sidelog.internal.RouteQueryR\aqueries\"\xe0\x02\n" +
+	"\x13FetchRoutesResponse\x125\n" +
+	"\x06cursor\x18\x01 \x01(\v2\x1d.sidelog.internal.RouteCursorR\x06cursor\x12>\n" +
+	"\tdirectory\x18\x02 \x01(\v2 .sidelog.internal.RouteDirectoryR\tdirectory\x12#\n" +
+	"\rchanged_names\x18\x03 \x03(\tR\fchangedNames\x12\x19\n" +
+	"\bis_reset\x18\x04 \x01(\bR\aisReset\x126\n" +
+	"\aentries\x18\x05 \x03(\v2\x1c.sidelog.internal.RouteEntryR\aentries\x121\n" +
+	"\x05pages\x18\x06 \x03(\v2\x1b.sidelog.internal.RoutePageR\x05pages\x12'\n" +
+	"\x0fcatalog_version\x18\a \x01(\x04R\x0ecatalogVersion\"N\n" +
 	"\x15ResolveLocallyRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
@@ -3395,7 +3996,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\"?\n" +
 	"\x1cCountReachableStoresResponse\x12\x1f\n" +
 	"\vstore_count\x18\x01 \x01(\rR\n" +
-	"storeCount2\xf5\f\n" +
+	"storeCount2\xd1\r\n" +
 	"\x04Peer\x12C\n" +
 	"\x05Probe\x12\x1e.sidelog.internal.ProbeRequest\x1a\x1a.sidelog.internal.Identity\x12u\n" +
 	"\x14CountReachableStores\x12-.sidelog.internal.CountReachableStoresRequest\x1a..sidelog.internal.CountReachableStoresResponse\x12c\n" +
@@ -3403,7 +4004,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x05Adopt\x12\x1a.sidelog.internal.Identity\x1a\x1a.sidelog.internal.Identity\x12K\n" +
 	"\x06Report\x12\x1f.sidelog.internal.ReportRequest\x1a .sidelog.internal.ReportResponse\x12W\n" +
 	"\n" +
-	"RunActions\x12#.sidelog.internal.RunActionsRequest\x1a$.sidelog.internal.RunActionsResponse\x12M\n" +
+	"RunActions\x12#.sidelog.internal.RunActionsRequest\x1a$.sidelog.internal.RunActionsResponse\x12Z\n" +
+	"\vFetchRoutes\x12$.sidelog.internal.FetchRoutesRequest\x1a%.sidelog.internal.FetchRoutesResponse\x12M\n" +
 	"\x0eResolveLocally\x12'.sidelog.internal.ResolveLocallyRequest\x1a\x12.sidelog.v1.Routes\x12]\n" +
 	"\fListReplicas\x12%.sidelog.internal.ListReplicasRequest\x1a&.sidelog.internal.ListReplicasResponse\x12K\n" +
 	"\x06Survey\x12\x1f.sidelog.internal.SurveyRequest\x1a .sidelog.internal.SurveyResponse\x12V\n" +
@@ -3431,7 +4033,7 @@ func file_internal_placement_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(Action_Kind)(0),                     // 0: sidelog.internal.Action.Kind
 	(*Store)(nil),                        // 1: sidelog.internal.Store
@@ -3453,162 +4055,186 @@ var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(*ActionResult)(nil),                 // 17: sidelog.internal.ActionResult
 	(*RunActionsRequest)(nil),            // 18: sidelog.internal.RunActionsRequest
 	(*RunActionsResponse)(nil),           // 19: sidelog.internal.RunActionsResponse
-	(*ResolveLocallyRequest)(nil),        // 20: sidelog.internal.ResolveLocallyRequest
-	(*ListReplicasRequest)(nil),          // 21: sidelog.internal.ListReplicasRequest
-	(*SurveyRequest)(nil),                // 22: sidelog.internal.SurveyRequest
-	(*SurveyResponse)(nil),               // 23: sidelog.internal.SurveyResponse
-	(*CollectOverviewRequest)(nil),       // 24: sidelog.internal.CollectOverviewRequest
-	(*ListReplicasResponse)(nil),         // 25: sidelog.internal.ListReplicasResponse
-	(*IndexRange)(nil),                   // 26: sidelog.internal.IndexRange
-	(*CheckReplicasRequest)(nil),         // 27: sidelog.internal.CheckReplicasRequest
-	(*CheckResult)(nil),                  // 28: sidelog.internal.CheckResult
-	(*CheckReplicasResponse)(nil),        // 29: sidelog.internal.CheckReplicasResponse
-	(*FindOrphansResponse)(nil),          // 30: sidelog.internal.FindOrphansResponse
-	(*RevokeNamesRequest)(nil),           // 31: sidelog.internal.RevokeNamesRequest
-	(*RevokeNamesResponse)(nil),          // 32: sidelog.internal.RevokeNamesResponse
-	(*ReadCopyRequest)(nil),              // 33: sidelog.internal.ReadCopyRequest
-	(*FormerGroups)(nil),                 // 34: sidelog.internal.FormerGroups
-	(*AdoptGroupsResponse)(nil),          // 35: sidelog.internal.AdoptGroupsResponse
-	(*RecoverReplicaRequest)(nil),        // 36: sidelog.internal.RecoverReplicaRequest
-	(*Recovery)(nil),                     // 37: sidelog.internal.Recovery
-	(*RecoveryState)(nil),                // 38: sidelog.internal.RecoveryState
-	(*FenceReplicaRequest)(nil),          // 39: sidelog.internal.FenceReplicaRequest
-	(*FenceReplicaResponse)(nil),         // 40: sidelog.internal.FenceReplicaResponse
-	(*CountReachableStoresRequest)(nil),  // 41: sidelog.internal.CountReachableStoresRequest
-	(*CountReachableStoresResponse)(nil), // 42: sidelog.internal.CountReachableStoresResponse
-	nil,                                  // 43: sidelog.internal.Identity.FounderAddressesEntry
-	nil,                                  // 44: sidelog.internal.Identity.KnownAddressesEntry
-	nil,                                  // 45: sidelog.internal.ReportRequest.FormerGroupPresenceEntry
-	nil,                                  // 46: sidelog.internal.ReportResponse.AddressesEntry
-	nil,                                  // 47: sidelog.internal.RunActionsRequest.AddressesEntry
-	nil,                                  // 48: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	(api.NodeState)(0),                   // 49: sidelog.v1.NodeState
-	(*pb.Descriptor)(nil),                // 50: sidelog.internal.Descriptor
-	(*api.Retention)(nil),                // 51: sidelog.v1.Retention
-	(*api.RevokedCertificate)(nil),       // 52: sidelog.v1.RevokedCertificate
-	(*api.GroupIDRange)(nil),             // 53: sidelog.v1.GroupIDRange
-	(*api.VerifyResponse)(nil),           // 54: sidelog.v1.VerifyResponse
-	(*pb.ReplicaSummary)(nil),            // 55: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),               // 56: sidelog.v1.NodeStatus
-	(*api.ClusterStatus)(nil),            // 57: sidelog.v1.ClusterStatus
-	(*pb.MembershipChange)(nil),          // 58: sidelog.internal.MembershipChange
-	(*api.Error)(nil),                    // 59: sidelog.v1.Error
-	(*api.Overview)(nil),                 // 60: sidelog.v1.Overview
-	(*api.GroupOverview)(nil),            // 61: sidelog.v1.GroupOverview
-	(*pb.ReplicaCheck)(nil),              // 62: sidelog.internal.ReplicaCheck
-	(*pb.CopyRequest)(nil),               // 63: sidelog.internal.CopyRequest
-	(*pb.CloneRequest)(nil),              // 64: sidelog.internal.CloneRequest
-	(*api.Routes)(nil),                   // 65: sidelog.v1.Routes
-	(*api.RecoverGroupResponse)(nil),     // 66: sidelog.v1.RecoverGroupResponse
-	(*pb.CopyResponse)(nil),              // 67: sidelog.internal.CopyResponse
+	(*RouteEntry)(nil),                   // 20: sidelog.internal.RouteEntry
+	(*RouteCursor)(nil),                  // 21: sidelog.internal.RouteCursor
+	(*RouteDirectory)(nil),               // 22: sidelog.internal.RouteDirectory
+	(*RouteQuery)(nil),                   // 23: sidelog.internal.RouteQuery
+	(*RoutePage)(nil),                    // 24: sidelog.internal.RoutePage
+	(*FetchRoutesRequest)(nil),           // 25: sidelog.internal.FetchRoutesRequest
+	(*FetchRoutesResponse)(nil),          // 26: sidelog.internal.FetchRoutesResponse
+	(*ResolveLocallyRequest)(nil),        // 27: sidelog.internal.ResolveLocallyRequest
+	(*ListReplicasRequest)(nil),          // 28: sidelog.internal.ListReplicasRequest
+	(*SurveyRequest)(nil),                // 29: sidelog.internal.SurveyRequest
+	(*SurveyResponse)(nil),               // 30: sidelog.internal.SurveyResponse
+	(*CollectOverviewRequest)(nil),       // 31: sidelog.internal.CollectOverviewRequest
+	(*ListReplicasResponse)(nil),         // 32: sidelog.internal.ListReplicasResponse
+	(*IndexRange)(nil),                   // 33: sidelog.internal.IndexRange
+	(*CheckReplicasRequest)(nil),         // 34: sidelog.internal.CheckReplicasRequest
+	(*CheckResult)(nil),                  // 35: sidelog.internal.CheckResult
+	(*CheckReplicasResponse)(nil),        // 36: sidelog.internal.CheckReplicasResponse
+	(*FindOrphansResponse)(nil),          // 37: sidelog.internal.FindOrphansResponse
+	(*RevokeNamesRequest)(nil),           // 38: sidelog.internal.RevokeNamesRequest
+	(*RevokeNamesResponse)(nil),          // 39: sidelog.internal.RevokeNamesResponse
+	(*ReadCopyRequest)(nil),              // 40: sidelog.internal.ReadCopyRequest
+	(*FormerGroups)(nil),                 // 41: sidelog.internal.FormerGroups
+	(*AdoptGroupsResponse)(nil),          // 42: sidelog.internal.AdoptGroupsResponse
+	(*RecoverReplicaRequest)(nil),        // 43: sidelog.internal.RecoverReplicaRequest
+	(*Recovery)(nil),                     // 44: sidelog.internal.Recovery
+	(*RecoveryState)(nil),                // 45: sidelog.internal.RecoveryState
+	(*FenceReplicaRequest)(nil),          // 46: sidelog.internal.FenceReplicaRequest
+	(*FenceReplicaResponse)(nil),         // 47: sidelog.internal.FenceReplicaResponse
+	(*CountReachableStoresRequest)(nil),  // 48: sidelog.internal.CountReachableStoresRequest
+	(*CountReachableStoresResponse)(nil), // 49: sidelog.internal.CountReachableStoresResponse
+	nil,                                  // 50: sidelog.internal.Identity.FounderAddressesEntry
+	nil,                                  // 51: sidelog.internal.Identity.KnownAddressesEntry
+	nil,                                  // 52: sidelog.internal.ReportRequest.FormerGroupPresenceEntry
+	nil,                                  // 53: sidelog.internal.ReportResponse.AddressesEntry
+	nil,                                  // 54: sidelog.internal.RunActionsRequest.AddressesEntry
+	nil,                                  // 55: sidelog.internal.RouteDirectory.StoresEntry
+	nil,                                  // 56: sidelog.internal.RouteDirectory.LiveStoresEntry
+	nil,                                  // 57: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	(api.NodeState)(0),                   // 58: sidelog.v1.NodeState
+	(*pb.Descriptor)(nil),                // 59: sidelog.internal.Descriptor
+	(*api.Retention)(nil),                // 60: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil),       // 61: sidelog.v1.RevokedCertificate
+	(*api.GroupIDRange)(nil),             // 62: sidelog.v1.GroupIDRange
+	(*api.VerifyResponse)(nil),           // 63: sidelog.v1.VerifyResponse
+	(*pb.ReplicaSummary)(nil),            // 64: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),               // 65: sidelog.v1.NodeStatus
+	(*api.ClusterStatus)(nil),            // 66: sidelog.v1.ClusterStatus
+	(*pb.MembershipChange)(nil),          // 67: sidelog.internal.MembershipChange
+	(*api.Error)(nil),                    // 68: sidelog.v1.Error
+	(*api.Overview)(nil),                 // 69: sidelog.v1.Overview
+	(*api.GroupOverview)(nil),            // 70: sidelog.v1.GroupOverview
+	(*pb.ReplicaCheck)(nil),              // 71: sidelog.internal.ReplicaCheck
+	(*pb.CopyRequest)(nil),               // 72: sidelog.internal.CopyRequest
+	(*pb.CloneRequest)(nil),              // 73: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),                   // 74: sidelog.v1.Routes
+	(*api.RecoverGroupResponse)(nil),     // 75: sidelog.v1.RecoverGroupResponse
+	(*pb.CopyResponse)(nil),              // 76: sidelog.internal.CopyResponse
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
-	49, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
-	50, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
-	50, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
+	58, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
+	59, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
+	59, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
 	3,  // 3: sidelog.internal.Group.replaced_logs:type_name -> sidelog.internal.ReplacedLog
-	50, // 4: sidelog.internal.ReplacedLog.config:type_name -> sidelog.internal.Descriptor
+	59, // 4: sidelog.internal.ReplacedLog.config:type_name -> sidelog.internal.Descriptor
 	1,  // 5: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
 	2,  // 6: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	51, // 7: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	52, // 8: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	60, // 7: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	61, // 8: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
 	5,  // 9: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
-	53, // 10: sidelog.internal.Mutation.group_id_ranges:type_name -> sidelog.v1.GroupIDRange
-	54, // 11: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
+	62, // 10: sidelog.internal.Mutation.group_id_ranges:type_name -> sidelog.v1.GroupIDRange
+	63, // 11: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
 	6,  // 12: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
 	7,  // 13: sidelog.internal.OmitLostStoresRequest.recipient:type_name -> sidelog.internal.Recipient
-	50, // 14: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	43, // 15: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	55, // 16: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	44, // 17: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	52, // 18: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	55, // 19: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	56, // 20: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	59, // 14: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	50, // 15: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	64, // 16: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	51, // 17: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	61, // 18: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	64, // 19: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	65, // 20: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
 	12, // 21: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	52, // 22: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	51, // 23: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
-	45, // 24: sidelog.internal.ReportRequest.former_group_presence:type_name -> sidelog.internal.ReportRequest.FormerGroupPresenceEntry
-	49, // 25: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	46, // 26: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	51, // 27: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	61, // 22: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	60, // 23: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
+	52, // 24: sidelog.internal.ReportRequest.former_group_presence:type_name -> sidelog.internal.ReportRequest.FormerGroupPresenceEntry
+	58, // 25: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	53, // 26: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	60, // 27: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
 	14, // 28: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	52, // 29: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	57, // 30: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	61, // 29: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	66, // 30: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
 	0,  // 31: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	50, // 32: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	58, // 33: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	59, // 34: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	55, // 35: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	59, // 32: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	67, // 33: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	68, // 34: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	64, // 35: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
 	7,  // 36: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
 	16, // 37: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	47, // 38: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	54, // 38: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
 	17, // 39: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
-	7,  // 40: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	7,  // 41: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
-	56, // 42: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
-	60, // 43: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
-	61, // 44: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
-	7,  // 45: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
-	55, // 46: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 47: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	26, // 48: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	59, // 49: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	62, // 50: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
-	28, // 51: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	7,  // 52: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
-	7,  // 53: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
-	63, // 54: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
-	50, // 55: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
-	7,  // 56: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	64, // 57: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	48, // 58: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	7,  // 59: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	37, // 60: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
-	55, // 61: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 62: sidelog.internal.CountReachableStoresRequest.recipient:type_name -> sidelog.internal.Recipient
-	10, // 63: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	41, // 64: sidelog.internal.Peer.CountReachableStores:input_type -> sidelog.internal.CountReachableStoresRequest
-	8,  // 65: sidelog.internal.Peer.OmitLostStores:input_type -> sidelog.internal.OmitLostStoresRequest
-	11, // 66: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	13, // 67: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	18, // 68: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	20, // 69: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	21, // 70: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	22, // 71: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
-	24, // 72: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
-	27, // 73: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	7,  // 74: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	36, // 75: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
-	39, // 76: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
-	37, // 77: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
-	33, // 78: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
-	7,  // 79: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
-	34, // 80: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
-	31, // 81: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	11, // 82: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	42, // 83: sidelog.internal.Peer.CountReachableStores:output_type -> sidelog.internal.CountReachableStoresResponse
-	9,  // 84: sidelog.internal.Peer.OmitLostStores:output_type -> sidelog.internal.OmitLostStoresResponse
-	11, // 85: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	15, // 86: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	19, // 87: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	65, // 88: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	25, // 89: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	23, // 90: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
-	57, // 91: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
-	29, // 92: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	30, // 93: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	66, // 94: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
-	40, // 95: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
-	38, // 96: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
-	67, // 97: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
-	34, // 98: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
-	35, // 99: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
-	32, // 100: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	82, // [82:101] is the sub-list for method output_type
-	63, // [63:82] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	55, // 40: sidelog.internal.RouteDirectory.stores:type_name -> sidelog.internal.RouteDirectory.StoresEntry
+	56, // 41: sidelog.internal.RouteDirectory.live_stores:type_name -> sidelog.internal.RouteDirectory.LiveStoresEntry
+	21, // 42: sidelog.internal.RouteQuery.cursor:type_name -> sidelog.internal.RouteCursor
+	20, // 43: sidelog.internal.RoutePage.removed:type_name -> sidelog.internal.RouteEntry
+	20, // 44: sidelog.internal.RoutePage.entries:type_name -> sidelog.internal.RouteEntry
+	21, // 45: sidelog.internal.RoutePage.cursor:type_name -> sidelog.internal.RouteCursor
+	21, // 46: sidelog.internal.FetchRoutesRequest.cursor:type_name -> sidelog.internal.RouteCursor
+	23, // 47: sidelog.internal.FetchRoutesRequest.queries:type_name -> sidelog.internal.RouteQuery
+	21, // 48: sidelog.internal.FetchRoutesResponse.cursor:type_name -> sidelog.internal.RouteCursor
+	22, // 49: sidelog.internal.FetchRoutesResponse.directory:type_name -> sidelog.internal.RouteDirectory
+	20, // 50: sidelog.internal.FetchRoutesResponse.entries:type_name -> sidelog.internal.RouteEntry
+	24, // 51: sidelog.internal.FetchRoutesResponse.pages:type_name -> sidelog.internal.RoutePage
+	7,  // 52: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,  // 53: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
+	65, // 54: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
+	69, // 55: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
+	70, // 56: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
+	7,  // 57: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
+	64, // 58: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 59: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	33, // 60: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
+	68, // 61: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	71, // 62: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	35, // 63: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
+	7,  // 64: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,  // 65: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
+	72, // 66: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
+	59, // 67: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
+	7,  // 68: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	73, // 69: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	57, // 70: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	7,  // 71: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	44, // 72: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
+	64, // 73: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
+	7,  // 74: sidelog.internal.CountReachableStoresRequest.recipient:type_name -> sidelog.internal.Recipient
+	1,  // 75: sidelog.internal.RouteDirectory.StoresEntry.value:type_name -> sidelog.internal.Store
+	10, // 76: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	48, // 77: sidelog.internal.Peer.CountReachableStores:input_type -> sidelog.internal.CountReachableStoresRequest
+	8,  // 78: sidelog.internal.Peer.OmitLostStores:input_type -> sidelog.internal.OmitLostStoresRequest
+	11, // 79: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	13, // 80: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	18, // 81: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	25, // 82: sidelog.internal.Peer.FetchRoutes:input_type -> sidelog.internal.FetchRoutesRequest
+	27, // 83: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	28, // 84: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	29, // 85: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
+	31, // 86: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
+	34, // 87: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	7,  // 88: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	43, // 89: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
+	46, // 90: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
+	44, // 91: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
+	40, // 92: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
+	7,  // 93: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
+	41, // 94: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
+	38, // 95: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	11, // 96: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	49, // 97: sidelog.internal.Peer.CountReachableStores:output_type -> sidelog.internal.CountReachableStoresResponse
+	9,  // 98: sidelog.internal.Peer.OmitLostStores:output_type -> sidelog.internal.OmitLostStoresResponse
+	11, // 99: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	15, // 100: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	19, // 101: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	26, // 102: sidelog.internal.Peer.FetchRoutes:output_type -> sidelog.internal.FetchRoutesResponse
+	74, // 103: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	32, // 104: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	30, // 105: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
+	66, // 106: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
+	36, // 107: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	37, // 108: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	75, // 109: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
+	47, // 110: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
+	45, // 111: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
+	76, // 112: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
+	41, // 113: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
+	42, // 114: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
+	39, // 115: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	96, // [96:116] is the sub-list for method output_type
+	76, // [76:96] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
@@ -3623,7 +4249,7 @@ func file_internal_placement_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_metapb_meta_proto_rawDesc), len(file_internal_placement_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,7 @@ const (
 	Peer_Adopt_FullMethodName                = "/sidelog.internal.Peer/Adopt"
 	Peer_Report_FullMethodName               = "/sidelog.internal.Peer/Report"
 	Peer_RunActions_FullMethodName           = "/sidelog.internal.Peer/RunActions"
+	Peer_FetchRoutes_FullMethodName          = "/sidelog.internal.Peer/FetchRoutes"
 	Peer_ResolveLocally_FullMethodName       = "/sidelog.internal.Peer/ResolveLocally"
 	Peer_ListReplicas_FullMethodName         = "/sidelog.internal.Peer/ListReplicas"
 	Peer_Survey_FullMethodName               = "/sidelog.internal.Peer/Survey"
@@ -60,6 +61,8 @@ type PeerClient interface {
 	Report(ctx context.Context, in *ReportRequest, opts ...grpc.CallOption) (*ReportResponse, error)
 	// RunActions is sent by the meta leader.
 	RunActions(ctx context.Context, in *RunActionsRequest, opts ...grpc.CallOption) (*RunActionsResponse, error)
+	// FetchRoutes is sent to the meta leader, by each node one at a time. It requires cluster version 5.
+	FetchRoutes(ctx context.Context, in *FetchRoutesRequest, opts ...grpc.CallOption) (*FetchRoutesResponse, error)
 	// ResolveLocally answers from the addressed node's state, which may be stale.
 	ResolveLocally(ctx context.Context, in *ResolveLocallyRequest, opts ...grpc.CallOption) (*api.Routes, error)
 	ListReplicas(ctx context.Context, in *ListReplicasRequest, opts ...grpc.CallOption) (*ListReplicasResponse, error)
@@ -145,6 +148,16 @@ func (c *peerClient) RunActions(ctx context.Context, in *RunActionsRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RunActionsResponse)
 	err := c.cc.Invoke(ctx, Peer_RunActions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *peerClient) FetchRoutes(ctx context.Context, in *FetchRoutesRequest, opts ...grpc.CallOption) (*FetchRoutesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FetchRoutesResponse)
+	err := c.cc.Invoke(ctx, Peer_FetchRoutes_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -299,6 +312,8 @@ type PeerServer interface {
 	Report(context.Context, *ReportRequest) (*ReportResponse, error)
 	// RunActions is sent by the meta leader.
 	RunActions(context.Context, *RunActionsRequest) (*RunActionsResponse, error)
+	// FetchRoutes is sent to the meta leader, by each node one at a time. It requires cluster version 5.
+	FetchRoutes(context.Context, *FetchRoutesRequest) (*FetchRoutesResponse, error)
 	// ResolveLocally answers from the addressed node's state, which may be stale.
 	ResolveLocally(context.Context, *ResolveLocallyRequest) (*api.Routes, error)
 	ListReplicas(context.Context, *ListReplicasRequest) (*ListReplicasResponse, error)
@@ -347,6 +362,9 @@ func (UnimplementedPeerServer) Report(context.Context, *ReportRequest) (*ReportR
 }
 func (UnimplementedPeerServer) RunActions(context.Context, *RunActionsRequest) (*RunActionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RunActions not implemented")
+}
+func (UnimplementedPeerServer) FetchRoutes(context.Context, *FetchRoutesRequest) (*FetchRoutesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FetchRoutes not implemented")
 }
 func (UnimplementedPeerServer) ResolveLocally(context.Context, *ResolveLocallyRequest) (*api.Routes, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveLocally not implemented")
@@ -512,6 +530,24 @@ func _Peer_RunActions_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(PeerServer).RunActions(ctx, req.(*RunActionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Peer_FetchRoutes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FetchRoutesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).FetchRoutes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_FetchRoutes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).FetchRoutes(ctx, req.(*FetchRoutesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -780,6 +816,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RunActions",
 			Handler:    _Peer_RunActions_Handler,
+		},
+		{
+			MethodName: "FetchRoutes",
+			Handler:    _Peer_FetchRoutes_Handler,
 		},
 		{
 			MethodName: "ResolveLocally",
