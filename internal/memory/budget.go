@@ -37,6 +37,8 @@ type Share int
 const (
 	// Clients holds the clients' connections, calls, requests and responses. It grows with the budget.
 	Clients Share = iota
+	// Routes holds the cached routes. It grows with the budget too, and is a sixth of a unit.
+	Routes
 
 	// The remaining shares are queues inside the node. They stop growing at
 	// defaultBudgetBytes, because a longer queue only adds latency.
@@ -59,14 +61,12 @@ const (
 	MainStore
 	// Producers holds the groups' producer tables.
 	Producers
-	// Routes holds the cached routes.
-	Routes
 	shareCount
 )
 
 var shareNumerators = [shareCount]int64{
 	Clients: 23, Appends: 2, Uploads: 7,
-	PeerSends: 3, PeerReceives: 2, PeerPayloads: 3, Backlog: 2, CatchUp: 2, MainStore: 6, Producers: 1, Routes: 1,
+	PeerSends: 3, PeerReceives: 2, PeerPayloads: 3, Backlog: 2, CatchUp: 2, MainStore: 6, Producers: 1,
 }
 
 // Budget is the resident memory that a node may use. The zero value is a budget of 2 GiB.
@@ -121,7 +121,9 @@ func (b Budget) GetLimitBytes(replicaCount int) int64 {
 // GetShareBytes returns the size of share, which never changes while the node runs.
 func (b Budget) GetShareBytes(share Share) int64 {
 	baseBytes, addedBytes := cmp.Or(b.baseBytes, defaultBudgetBytes), int64(0)
-	if share == Clients {
+	if share == Routes {
+		return baseBytes / shareDenominator / 6
+	} else if share == Clients {
 		addedBytes = (b.GetLimitBytes(0) - baseBytes) / 5 * 4
 	}
 	if share >= Appends {

@@ -1,7 +1,10 @@
 package placement_test
 
 import (
+	"os"
+	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -10,6 +13,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/clitest"
 	"github.com/milvale/sidelog/internal/testing/devtest"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
@@ -128,4 +132,31 @@ func TestNodeNeverAnswersFromAnOutdatedRoute(t *testing.T) {
 			requireGroupID(0)
 		}
 	}
+}
+
+func TestWatchCommandPrintsEventsAndContinuesFromAVersion(t *testing.T) {
+	t.Parallel()
+	shell, _ := clitest.StartCluster(t, devcluster.Config{NodeCount: 3})
+	shell.Run("group", "create", "db.1", "other")
+	process, lines := shell.Start("group", "watch", "--prefix", "db.")
+	readUntil := func(pattern string) (line string) {
+		for expression := regexp.MustCompile(pattern); !expression.MatchString(line); {
+			line = clitest.ReadLine(t, lines)
+			require.NotContains(t, line, "other")
+		}
+		return line
+	}
+	require.Equal(t, "reset", clitest.ReadLine(t, lines))
+	shell.Run("group", "fence", "db.1")
+	readUntil(`^route db\.1 id=\d+ leader=\S+:\d+ term=[1-9]\d* epoch=1 voters=\S+,\S+,\S+ learners=-$`)
+	version := strings.TrimPrefix(readUntil(`^current version=`), "current version=")
+	require.NoError(t, process.Signal(os.Interrupt))
+	require.NoError(t, clitest.WaitForExit(t, process))
+
+	shell.Run("group", "delete", "db.1")
+	_, lines = shell.Start("group", "watch", "--prefix", "db.", "--from-version", version, "--json")
+	// A starved machine can change the meta leader.
+	require.Regexp(t, `^\{"event":"removed","group":"db\.1","group_id":\d+\}$|^\{"event":"reset"\}$`, clitest.ReadLine(t, lines))
+	shell.RequireFailure("invalid version", "group", "watch", "--from-version", "7")
+	shell.RequireFailure(`no node advertises the address "unknown:1"`, "group", "watch", "--node", "unknown:1")
 }
