@@ -119,7 +119,7 @@ func (t *Table) SetStores(stores map[uint64]*metapb.Store, liveStores map[uint64
 	}
 	for storeID, previous := range t.directory.Stores {
 		// This changes the routes of all the store's groups, and which of them a node address selects.
-		if current := stores[storeID]; current.GetAddress() != previous.Address || current.GetZone() != previous.Zone {
+		if stores[storeID].GetAddress() != previous.Address {
 			t.id = generateID()
 		}
 	}
