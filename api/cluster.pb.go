@@ -377,7 +377,11 @@ type CreateGroupsRequest struct {
 	// 3 or 5. 0 means 3. An existing group keeps its count, and gets CODE_CONFLICT if that is lower.
 	ReplicaCount uint32 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// Only supersedes the earlier deletions of existing groups, which a writer may do. A missing name gets CODE_GROUP_NOT_FOUND.
-	ExistingOnly  bool `protobuf:"varint,3,opt,name=existing_only,json=existingOnly,proto3" json:"existing_only,omitempty"`
+	ExistingOnly bool `protobuf:"varint,3,opt,name=existing_only,json=existingOnly,proto3" json:"existing_only,omitempty"`
+	// New groups get the nodes of this group, and balancing leaves them there for an hour. replica_count must
+	// be 0 or that group's. This field and placement need cluster version 5, and change no existing group.
+	Like          string    `protobuf:"bytes,40,opt,name=like,proto3" json:"like,omitempty"`
+	Placement     Placement `protobuf:"varint,41,opt,name=placement,proto3,enum=sidelog.v1.Placement" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +435,20 @@ func (x *CreateGroupsRequest) GetExistingOnly() bool {
 		return x.ExistingOnly
 	}
 	return false
+}
+
+func (x *CreateGroupsRequest) GetLike() string {
+	if x != nil {
+		return x.Like
+	}
+	return ""
+}
+
+func (x *CreateGroupsRequest) GetPlacement() Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return Placement_PLACEMENT_AUTO
 }
 
 type DeleteGroupRequest struct {
@@ -3107,11 +3125,13 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\tnext_page\x18\x02 \x01(\tR\bnextPage\x12'\n" +
 	"\x0fcatalog_version\x18\n" +
 	" \x01(\x04R\x0ecatalogVersion\x12&\n" +
-	"\x0fversion_ages_us\x18\v \x03(\x04R\rversionAgesUs\"w\n" +
+	"\x0fversion_ages_us\x18\v \x03(\x04R\rversionAgesUs\"\xc0\x01\n" +
 	"\x13CreateGroupsRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\tR\x06groups\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x12#\n" +
-	"\rexisting_only\x18\x03 \x01(\bR\fexistingOnly\"[\n" +
+	"\rexisting_only\x18\x03 \x01(\bR\fexistingOnly\x12\x12\n" +
+	"\x04like\x18( \x01(\tR\x04like\x123\n" +
+	"\tplacement\x18) \x01(\x0e2\x15.sidelog.v1.PlacementR\tplacement\"[\n" +
 	"\x12DeleteGroupRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x14\n" +
@@ -3432,79 +3452,81 @@ var file_api_cluster_proto_goTypes = []any{
 	(*RevokedCertificates)(nil),            // 38: sidelog.v1.RevokedCertificates
 	(*ListRevokedCertificatesRequest)(nil), // 39: sidelog.v1.ListRevokedCertificatesRequest
 	(*Error)(nil),                          // 40: sidelog.v1.Error
-	(*Retention)(nil),                      // 41: sidelog.v1.Retention
-	(*Overview)(nil),                       // 42: sidelog.v1.Overview
-	(*GroupOverview)(nil),                  // 43: sidelog.v1.GroupOverview
+	(Placement)(0),                         // 41: sidelog.v1.Placement
+	(*Retention)(nil),                      // 42: sidelog.v1.Retention
+	(*Overview)(nil),                       // 43: sidelog.v1.Overview
+	(*GroupOverview)(nil),                  // 44: sidelog.v1.GroupOverview
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	40, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
 	3,  // 1: sidelog.v1.Routes.routes:type_name -> sidelog.v1.Route
-	3,  // 2: sidelog.v1.RouteChanges.removed:type_name -> sidelog.v1.Route
-	3,  // 3: sidelog.v1.RouteChanges.routes:type_name -> sidelog.v1.Route
-	16, // 4: sidelog.v1.GroupIDHistory.ranges:type_name -> sidelog.v1.GroupIDRange
-	24, // 5: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
-	41, // 6: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
-	21, // 7: sidelog.v1.ClusterStatus.unhealthy_groups:type_name -> sidelog.v1.GroupHealth
-	21, // 8: sidelog.v1.ClusterStatus.meta_group:type_name -> sidelog.v1.GroupHealth
-	22, // 9: sidelog.v1.ClusterStatus.verification:type_name -> sidelog.v1.VerificationStatus
-	17, // 10: sidelog.v1.ClusterStatus.group_id_history:type_name -> sidelog.v1.GroupIDHistory
-	42, // 11: sidelog.v1.ClusterStatus.overview:type_name -> sidelog.v1.Overview
-	31, // 12: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
-	0,  // 13: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
-	0,  // 14: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
-	24, // 15: sidelog.v1.OmitLostNodeResponse.node:type_name -> sidelog.v1.NodeStatus
-	34, // 16: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
-	34, // 17: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
-	37, // 18: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
-	1,  // 19: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
-	5,  // 20: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
-	6,  // 21: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
-	8,  // 22: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
-	9,  // 23: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
-	10, // 24: sidelog.v1.Cluster.WatchRoutes:input_type -> sidelog.v1.WatchRoutesRequest
-	12, // 25: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
-	13, // 26: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
-	14, // 27: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
-	41, // 28: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
-	15, // 29: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
-	18, // 30: sidelog.v1.Cluster.GetOverview:input_type -> sidelog.v1.GetOverviewRequest
-	19, // 31: sidelog.v1.Cluster.GetGroupOverview:input_type -> sidelog.v1.GetGroupOverviewRequest
-	23, // 32: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
-	25, // 33: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
-	26, // 34: sidelog.v1.Cluster.OmitLostNode:input_type -> sidelog.v1.OmitLostNodeRequest
-	28, // 35: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
-	30, // 36: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
-	32, // 37: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
-	35, // 38: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
-	37, // 39: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
-	39, // 40: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
-	2,  // 41: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 42: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 43: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 44: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 45: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	11, // 46: sidelog.v1.Cluster.WatchRoutes:output_type -> sidelog.v1.RouteChanges
-	3,  // 47: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	3,  // 48: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
-	3,  // 49: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
-	41, // 50: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	20, // 51: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	20, // 52: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
-	43, // 53: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
-	24, // 54: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	24, // 55: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	27, // 56: sidelog.v1.Cluster.OmitLostNode:output_type -> sidelog.v1.OmitLostNodeResponse
-	29, // 57: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	31, // 58: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	33, // 59: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
-	36, // 60: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
-	38, // 61: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
-	38, // 62: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
-	41, // [41:63] is the sub-list for method output_type
-	19, // [19:41] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	41, // 2: sidelog.v1.CreateGroupsRequest.placement:type_name -> sidelog.v1.Placement
+	3,  // 3: sidelog.v1.RouteChanges.removed:type_name -> sidelog.v1.Route
+	3,  // 4: sidelog.v1.RouteChanges.routes:type_name -> sidelog.v1.Route
+	16, // 5: sidelog.v1.GroupIDHistory.ranges:type_name -> sidelog.v1.GroupIDRange
+	24, // 6: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
+	42, // 7: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
+	21, // 8: sidelog.v1.ClusterStatus.unhealthy_groups:type_name -> sidelog.v1.GroupHealth
+	21, // 9: sidelog.v1.ClusterStatus.meta_group:type_name -> sidelog.v1.GroupHealth
+	22, // 10: sidelog.v1.ClusterStatus.verification:type_name -> sidelog.v1.VerificationStatus
+	17, // 11: sidelog.v1.ClusterStatus.group_id_history:type_name -> sidelog.v1.GroupIDHistory
+	43, // 12: sidelog.v1.ClusterStatus.overview:type_name -> sidelog.v1.Overview
+	31, // 13: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
+	0,  // 14: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
+	0,  // 15: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
+	24, // 16: sidelog.v1.OmitLostNodeResponse.node:type_name -> sidelog.v1.NodeStatus
+	34, // 17: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
+	34, // 18: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
+	37, // 19: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
+	1,  // 20: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
+	5,  // 21: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
+	6,  // 22: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
+	8,  // 23: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
+	9,  // 24: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
+	10, // 25: sidelog.v1.Cluster.WatchRoutes:input_type -> sidelog.v1.WatchRoutesRequest
+	12, // 26: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
+	13, // 27: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
+	14, // 28: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
+	42, // 29: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
+	15, // 30: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
+	18, // 31: sidelog.v1.Cluster.GetOverview:input_type -> sidelog.v1.GetOverviewRequest
+	19, // 32: sidelog.v1.Cluster.GetGroupOverview:input_type -> sidelog.v1.GetGroupOverviewRequest
+	23, // 33: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
+	25, // 34: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
+	26, // 35: sidelog.v1.Cluster.OmitLostNode:input_type -> sidelog.v1.OmitLostNodeRequest
+	28, // 36: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
+	30, // 37: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
+	32, // 38: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
+	35, // 39: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
+	37, // 40: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
+	39, // 41: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
+	2,  // 42: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 43: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 44: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 45: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 46: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	11, // 47: sidelog.v1.Cluster.WatchRoutes:output_type -> sidelog.v1.RouteChanges
+	3,  // 48: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	3,  // 49: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
+	3,  // 50: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
+	42, // 51: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	20, // 52: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	20, // 53: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
+	44, // 54: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
+	24, // 55: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	24, // 56: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	27, // 57: sidelog.v1.Cluster.OmitLostNode:output_type -> sidelog.v1.OmitLostNodeResponse
+	29, // 58: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	31, // 59: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	33, // 60: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	36, // 61: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	38, // 62: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
+	38, // 63: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
+	42, // [42:64] is the sub-list for method output_type
+	20, // [20:42] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }

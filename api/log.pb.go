@@ -69,6 +69,54 @@ func (Consistency) EnumDescriptor() ([]byte, []int) {
 	return file_api_log_proto_rawDescGZIP(), []int{0}
 }
 
+// Placement says what moves a group's replicas. Leaderships are balanced in either case.
+type Placement int32
+
+const (
+	Placement_PLACEMENT_AUTO Placement = 0
+	// Only a repair, a decommissioning and Cluster.MoveReplica.
+	Placement_PLACEMENT_MANUAL Placement = 1
+)
+
+// Enum value maps for Placement.
+var (
+	Placement_name = map[int32]string{
+		0: "PLACEMENT_AUTO",
+		1: "PLACEMENT_MANUAL",
+	}
+	Placement_value = map[string]int32{
+		"PLACEMENT_AUTO":   0,
+		"PLACEMENT_MANUAL": 1,
+	}
+)
+
+func (x Placement) Enum() *Placement {
+	p := new(Placement)
+	*p = x
+	return p
+}
+
+func (x Placement) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Placement) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_log_proto_enumTypes[1].Descriptor()
+}
+
+func (Placement) Type() protoreflect.EnumType {
+	return &file_api_log_proto_enumTypes[1]
+}
+
+func (x Placement) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Placement.Descriptor instead.
+func (Placement) EnumDescriptor() ([]byte, []int) {
+	return file_api_log_proto_rawDescGZIP(), []int{1}
+}
+
 type ImportCheck_State int32
 
 const (
@@ -113,11 +161,11 @@ func (x ImportCheck_State) String() string {
 }
 
 func (ImportCheck_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_log_proto_enumTypes[1].Descriptor()
+	return file_api_log_proto_enumTypes[2].Descriptor()
 }
 
 func (ImportCheck_State) Type() protoreflect.EnumType {
-	return &file_api_log_proto_enumTypes[1]
+	return &file_api_log_proto_enumTypes[2]
 }
 
 func (x ImportCheck_State) Number() protoreflect.EnumNumber {
@@ -3592,8 +3640,9 @@ type CommandRequest struct {
 	//	*CommandRequest_SetRetention
 	//	*CommandRequest_Skip
 	//	*CommandRequest_Restore
+	//	*CommandRequest_SetPlacement
 	Command isCommandRequest_Command `protobuf_oneof:"command"`
-	// GroupStatus.setting_version, read once before the first attempt of a cursor or retention
+	// GroupStatus.setting_version, read once before the first attempt of a cursor, retention or placement
 	// command. An attempt that is delayed or repeated then cannot undo a later command.
 	SettingVersion *uint64 `protobuf:"varint,30,opt,name=setting_version,json=settingVersion,proto3,oneof" json:"setting_version,omitempty"`
 	// The Restore.id of the restore that sends the command. From the first Restore step
@@ -3726,6 +3775,15 @@ func (x *CommandRequest) GetRestore() *Restore {
 	return nil
 }
 
+func (x *CommandRequest) GetSetPlacement() Placement {
+	if x != nil {
+		if x, ok := x.Command.(*CommandRequest_SetPlacement); ok {
+			return x.SetPlacement
+		}
+	}
+	return Placement_PLACEMENT_AUTO
+}
+
 func (x *CommandRequest) GetSettingVersion() uint64 {
 	if x != nil && x.SettingVersion != nil {
 		return *x.SettingVersion
@@ -3776,6 +3834,11 @@ type CommandRequest_Restore struct {
 	Restore *Restore `protobuf:"bytes,10,opt,name=restore,proto3,oneof"`
 }
 
+type CommandRequest_SetPlacement struct {
+	// It needs cluster version 5.
+	SetPlacement Placement `protobuf:"varint,40,opt,name=set_placement,json=setPlacement,proto3,enum=sidelog.v1.Placement,oneof"`
+}
+
 func (*CommandRequest_Truncate) isCommandRequest_Command() {}
 
 func (*CommandRequest_SetCursor) isCommandRequest_Command() {}
@@ -3791,6 +3854,8 @@ func (*CommandRequest_SetRetention) isCommandRequest_Command() {}
 func (*CommandRequest_Skip) isCommandRequest_Command() {}
 
 func (*CommandRequest_Restore) isCommandRequest_Command() {}
+
+func (*CommandRequest_SetPlacement) isCommandRequest_Command() {}
 
 // Restore is one step in filling a group from a backup. The first step needs a
 // group that was never written to. Until the last, the group applies no
@@ -4476,8 +4541,9 @@ type GroupStatus struct {
 	Restore *RestoreStatus `protobuf:"bytes,22,opt,name=restore,proto3" json:"restore,omitempty"`
 	// A recovery may have lost a later retention or cursor, so retention truncates nothing until it is set again.
 	RetentionSuspended bool `protobuf:"varint,35,opt,name=retention_suspended,json=retentionSuspended,proto3" json:"retention_suspended,omitempty"`
-	// Rises with each change of a cursor or the retention, from a value that depends on group_id.
-	SettingVersion *uint64 `protobuf:"varint,30,opt,name=setting_version,json=settingVersion,proto3,oneof" json:"setting_version,omitempty"`
+	// Rises with each change of a cursor, the retention or the placement, from a value that depends on group_id.
+	SettingVersion *uint64   `protobuf:"varint,30,opt,name=setting_version,json=settingVersion,proto3,oneof" json:"setting_version,omitempty"`
+	Placement      Placement `protobuf:"varint,40,opt,name=placement,proto3,enum=sidelog.v1.Placement" json:"placement,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -4678,6 +4744,13 @@ func (x *GroupStatus) GetSettingVersion() uint64 {
 		return *x.SettingVersion
 	}
 	return 0
+}
+
+func (x *GroupStatus) GetPlacement() Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return Placement_PLACEMENT_AUTO
 }
 
 var File_api_log_proto protoreflect.FileDescriptor
@@ -4990,7 +5063,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12,\n" +
 	"\x04page\x18\x03 \x01(\v2\x18.sidelog.v1.ReadResponseR\x04page\x12'\n" +
-	"\x05error\x18\x04 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\"\xc4\x04\n" +
+	"\x05error\x18\x04 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\"\x82\x05\n" +
 	"\x0eCommandRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x122\n" +
@@ -5003,7 +5076,8 @@ const file_api_log_proto_rawDesc = "" +
 	"\rset_retention\x18\b \x01(\v2\x15.sidelog.v1.RetentionH\x00R\fsetRetention\x12&\n" +
 	"\x04skip\x18\t \x01(\v2\x10.sidelog.v1.SkipH\x00R\x04skip\x12/\n" +
 	"\arestore\x18\n" +
-	" \x01(\v2\x13.sidelog.v1.RestoreH\x00R\arestore\x12,\n" +
+	" \x01(\v2\x13.sidelog.v1.RestoreH\x00R\arestore\x12<\n" +
+	"\rset_placement\x18( \x01(\x0e2\x15.sidelog.v1.PlacementH\x00R\fsetPlacement\x12,\n" +
 	"\x0fsetting_version\x18\x1e \x01(\x04H\x01R\x0esettingVersion\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x14 \x01(\fR\trestoreIdB\t\n" +
@@ -5050,7 +5124,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\vconsistency\x18\x03 \x01(\x0e2\x17.sidelog.v1.ConsistencyR\vconsistency\"4\n" +
 	"\x06Cursor\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xcd\a\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x82\b\n" +
 	"\vGroupStatus\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12!\n" +
@@ -5078,11 +5152,15 @@ const file_api_log_proto_rawDesc = "" +
 	"\x1buncommitted_side_file_count\x18\x15 \x01(\x04R\x18uncommittedSideFileCount\x123\n" +
 	"\arestore\x18\x16 \x01(\v2\x19.sidelog.v1.RestoreStatusR\arestore\x12/\n" +
 	"\x13retention_suspended\x18# \x01(\bR\x12retentionSuspended\x12,\n" +
-	"\x0fsetting_version\x18\x1e \x01(\x04H\x00R\x0esettingVersion\x88\x01\x01B\x12\n" +
+	"\x0fsetting_version\x18\x1e \x01(\x04H\x00R\x0esettingVersion\x88\x01\x01\x123\n" +
+	"\tplacement\x18( \x01(\x0e2\x15.sidelog.v1.PlacementR\tplacementB\x12\n" +
 	"\x10_setting_version*?\n" +
 	"\vConsistency\x12\x16\n" +
 	"\x12CONSISTENCY_LEADER\x10\x00\x12\x18\n" +
-	"\x14CONSISTENCY_FOLLOWER\x10\x012\x80\b\n" +
+	"\x14CONSISTENCY_FOLLOWER\x10\x01*5\n" +
+	"\tPlacement\x12\x12\n" +
+	"\x0ePLACEMENT_AUTO\x10\x00\x12\x14\n" +
+	"\x10PLACEMENT_MANUAL\x10\x012\x80\b\n" +
 	"\x03Log\x12?\n" +
 	"\x06Append\x12\x19.sidelog.v1.AppendRequest\x1a\x1a.sidelog.v1.AppendResponse\x12K\n" +
 	"\fAppendStream\x12\x1a.sidelog.v1.AppendRequests\x1a\x1b.sidelog.v1.AppendResponses(\x010\x01\x12C\n" +
@@ -5114,165 +5192,168 @@ func file_api_log_proto_rawDescGZIP() []byte {
 	return file_api_log_proto_rawDescData
 }
 
-var file_api_log_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_log_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_api_log_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_api_log_proto_goTypes = []any{
 	(Consistency)(0),             // 0: sidelog.v1.Consistency
-	(ImportCheck_State)(0),       // 1: sidelog.v1.ImportCheck.State
-	(*NewRecord)(nil),            // 2: sidelog.v1.NewRecord
-	(*Producer)(nil),             // 3: sidelog.v1.Producer
-	(*AppendOptions)(nil),        // 4: sidelog.v1.AppendOptions
-	(*ImportFile)(nil),           // 5: sidelog.v1.ImportFile
-	(*StreamPosition)(nil),       // 6: sidelog.v1.StreamPosition
-	(*StreamRun)(nil),            // 7: sidelog.v1.StreamRun
-	(*AppendRequest)(nil),        // 8: sidelog.v1.AppendRequest
-	(*AppendResponse)(nil),       // 9: sidelog.v1.AppendResponse
-	(*AppendRequests)(nil),       // 10: sidelog.v1.AppendRequests
-	(*AppendResponses)(nil),      // 11: sidelog.v1.AppendResponses
-	(*UploadRequest)(nil),        // 12: sidelog.v1.UploadRequest
-	(*UploadHeader)(nil),         // 13: sidelog.v1.UploadHeader
-	(*UploadFinish)(nil),         // 14: sidelog.v1.UploadFinish
-	(*UploadCommit)(nil),         // 15: sidelog.v1.UploadCommit
-	(*UploadResponse)(nil),       // 16: sidelog.v1.UploadResponse
-	(*UploadReady)(nil),          // 17: sidelog.v1.UploadReady
-	(*UploadStaged)(nil),         // 18: sidelog.v1.UploadStaged
-	(*LookupKeyRequest)(nil),     // 19: sidelog.v1.LookupKeyRequest
-	(*LookupKeyResponse)(nil),    // 20: sidelog.v1.LookupKeyResponse
-	(*CheckImportRequest)(nil),   // 21: sidelog.v1.CheckImportRequest
-	(*ImportLookup)(nil),         // 22: sidelog.v1.ImportLookup
-	(*ImportRecord)(nil),         // 23: sidelog.v1.ImportRecord
-	(*ImportQuery)(nil),          // 24: sidelog.v1.ImportQuery
-	(*CheckImportResponse)(nil),  // 25: sidelog.v1.CheckImportResponse
-	(*ImportCheck)(nil),          // 26: sidelog.v1.ImportCheck
-	(*LookupStreamRequest)(nil),  // 27: sidelog.v1.LookupStreamRequest
-	(*LookupStreamResponse)(nil), // 28: sidelog.v1.LookupStreamResponse
-	(*ListKeysRequest)(nil),      // 29: sidelog.v1.ListKeysRequest
-	(*ListKeysResponse)(nil),     // 30: sidelog.v1.ListKeysResponse
-	(*LeaderHistory)(nil),        // 31: sidelog.v1.LeaderHistory
-	(*KeptLog)(nil),              // 32: sidelog.v1.KeptLog
-	(*SavedKey)(nil),             // 33: sidelog.v1.SavedKey
-	(*Record)(nil),               // 34: sidelog.v1.Record
-	(*ReadRequest)(nil),          // 35: sidelog.v1.ReadRequest
-	(*ReadResponse)(nil),         // 36: sidelog.v1.ReadResponse
-	(*FindOffsetRequest)(nil),    // 37: sidelog.v1.FindOffsetRequest
-	(*FindOffsetResponse)(nil),   // 38: sidelog.v1.FindOffsetResponse
-	(*ReadRecordRequest)(nil),    // 39: sidelog.v1.ReadRecordRequest
-	(*ReadRecordResponse)(nil),   // 40: sidelog.v1.ReadRecordResponse
-	(*LinkRecordRequest)(nil),    // 41: sidelog.v1.LinkRecordRequest
-	(*LinkRecordResponse)(nil),   // 42: sidelog.v1.LinkRecordResponse
-	(*SubscribeRequest)(nil),     // 43: sidelog.v1.SubscribeRequest
-	(*SubscribeResponse)(nil),    // 44: sidelog.v1.SubscribeResponse
-	(*SubscribeEvent)(nil),       // 45: sidelog.v1.SubscribeEvent
-	(*CommandRequest)(nil),       // 46: sidelog.v1.CommandRequest
-	(*Restore)(nil),              // 47: sidelog.v1.Restore
-	(*RestoreStatus)(nil),        // 48: sidelog.v1.RestoreStatus
-	(*Skip)(nil),                 // 49: sidelog.v1.Skip
-	(*Truncate)(nil),             // 50: sidelog.v1.Truncate
-	(*SetCursor)(nil),            // 51: sidelog.v1.SetCursor
-	(*DeleteCursor)(nil),         // 52: sidelog.v1.DeleteCursor
-	(*Fence)(nil),                // 53: sidelog.v1.Fence
-	(*Seal)(nil),                 // 54: sidelog.v1.Seal
-	(*Retention)(nil),            // 55: sidelog.v1.Retention
-	(*GetGroupRequest)(nil),      // 56: sidelog.v1.GetGroupRequest
-	(*Cursor)(nil),               // 57: sidelog.v1.Cursor
-	(*GroupStatus)(nil),          // 58: sidelog.v1.GroupStatus
-	nil,                          // 59: sidelog.v1.KeptLog.EndOffsetsByTermEntry
-	(*Error)(nil),                // 60: sidelog.v1.Error
-	(*Snapshot)(nil),             // 61: sidelog.v1.Snapshot
+	(Placement)(0),               // 1: sidelog.v1.Placement
+	(ImportCheck_State)(0),       // 2: sidelog.v1.ImportCheck.State
+	(*NewRecord)(nil),            // 3: sidelog.v1.NewRecord
+	(*Producer)(nil),             // 4: sidelog.v1.Producer
+	(*AppendOptions)(nil),        // 5: sidelog.v1.AppendOptions
+	(*ImportFile)(nil),           // 6: sidelog.v1.ImportFile
+	(*StreamPosition)(nil),       // 7: sidelog.v1.StreamPosition
+	(*StreamRun)(nil),            // 8: sidelog.v1.StreamRun
+	(*AppendRequest)(nil),        // 9: sidelog.v1.AppendRequest
+	(*AppendResponse)(nil),       // 10: sidelog.v1.AppendResponse
+	(*AppendRequests)(nil),       // 11: sidelog.v1.AppendRequests
+	(*AppendResponses)(nil),      // 12: sidelog.v1.AppendResponses
+	(*UploadRequest)(nil),        // 13: sidelog.v1.UploadRequest
+	(*UploadHeader)(nil),         // 14: sidelog.v1.UploadHeader
+	(*UploadFinish)(nil),         // 15: sidelog.v1.UploadFinish
+	(*UploadCommit)(nil),         // 16: sidelog.v1.UploadCommit
+	(*UploadResponse)(nil),       // 17: sidelog.v1.UploadResponse
+	(*UploadReady)(nil),          // 18: sidelog.v1.UploadReady
+	(*UploadStaged)(nil),         // 19: sidelog.v1.UploadStaged
+	(*LookupKeyRequest)(nil),     // 20: sidelog.v1.LookupKeyRequest
+	(*LookupKeyResponse)(nil),    // 21: sidelog.v1.LookupKeyResponse
+	(*CheckImportRequest)(nil),   // 22: sidelog.v1.CheckImportRequest
+	(*ImportLookup)(nil),         // 23: sidelog.v1.ImportLookup
+	(*ImportRecord)(nil),         // 24: sidelog.v1.ImportRecord
+	(*ImportQuery)(nil),          // 25: sidelog.v1.ImportQuery
+	(*CheckImportResponse)(nil),  // 26: sidelog.v1.CheckImportResponse
+	(*ImportCheck)(nil),          // 27: sidelog.v1.ImportCheck
+	(*LookupStreamRequest)(nil),  // 28: sidelog.v1.LookupStreamRequest
+	(*LookupStreamResponse)(nil), // 29: sidelog.v1.LookupStreamResponse
+	(*ListKeysRequest)(nil),      // 30: sidelog.v1.ListKeysRequest
+	(*ListKeysResponse)(nil),     // 31: sidelog.v1.ListKeysResponse
+	(*LeaderHistory)(nil),        // 32: sidelog.v1.LeaderHistory
+	(*KeptLog)(nil),              // 33: sidelog.v1.KeptLog
+	(*SavedKey)(nil),             // 34: sidelog.v1.SavedKey
+	(*Record)(nil),               // 35: sidelog.v1.Record
+	(*ReadRequest)(nil),          // 36: sidelog.v1.ReadRequest
+	(*ReadResponse)(nil),         // 37: sidelog.v1.ReadResponse
+	(*FindOffsetRequest)(nil),    // 38: sidelog.v1.FindOffsetRequest
+	(*FindOffsetResponse)(nil),   // 39: sidelog.v1.FindOffsetResponse
+	(*ReadRecordRequest)(nil),    // 40: sidelog.v1.ReadRecordRequest
+	(*ReadRecordResponse)(nil),   // 41: sidelog.v1.ReadRecordResponse
+	(*LinkRecordRequest)(nil),    // 42: sidelog.v1.LinkRecordRequest
+	(*LinkRecordResponse)(nil),   // 43: sidelog.v1.LinkRecordResponse
+	(*SubscribeRequest)(nil),     // 44: sidelog.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),    // 45: sidelog.v1.SubscribeResponse
+	(*SubscribeEvent)(nil),       // 46: sidelog.v1.SubscribeEvent
+	(*CommandRequest)(nil),       // 47: sidelog.v1.CommandRequest
+	(*Restore)(nil),              // 48: sidelog.v1.Restore
+	(*RestoreStatus)(nil),        // 49: sidelog.v1.RestoreStatus
+	(*Skip)(nil),                 // 50: sidelog.v1.Skip
+	(*Truncate)(nil),             // 51: sidelog.v1.Truncate
+	(*SetCursor)(nil),            // 52: sidelog.v1.SetCursor
+	(*DeleteCursor)(nil),         // 53: sidelog.v1.DeleteCursor
+	(*Fence)(nil),                // 54: sidelog.v1.Fence
+	(*Seal)(nil),                 // 55: sidelog.v1.Seal
+	(*Retention)(nil),            // 56: sidelog.v1.Retention
+	(*GetGroupRequest)(nil),      // 57: sidelog.v1.GetGroupRequest
+	(*Cursor)(nil),               // 58: sidelog.v1.Cursor
+	(*GroupStatus)(nil),          // 59: sidelog.v1.GroupStatus
+	nil,                          // 60: sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	(*Error)(nil),                // 61: sidelog.v1.Error
+	(*Snapshot)(nil),             // 62: sidelog.v1.Snapshot
 }
 var file_api_log_proto_depIdxs = []int32{
-	3,  // 0: sidelog.v1.AppendOptions.producer:type_name -> sidelog.v1.Producer
-	5,  // 1: sidelog.v1.AppendOptions.import_file:type_name -> sidelog.v1.ImportFile
-	6,  // 2: sidelog.v1.AppendOptions.stream:type_name -> sidelog.v1.StreamPosition
-	2,  // 3: sidelog.v1.AppendRequest.records:type_name -> sidelog.v1.NewRecord
-	4,  // 4: sidelog.v1.AppendRequest.options:type_name -> sidelog.v1.AppendOptions
-	60, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
-	8,  // 6: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
-	9,  // 7: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
-	13, // 8: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
-	14, // 9: sidelog.v1.UploadRequest.finish:type_name -> sidelog.v1.UploadFinish
-	15, // 10: sidelog.v1.UploadRequest.commit:type_name -> sidelog.v1.UploadCommit
-	4,  // 11: sidelog.v1.UploadHeader.options:type_name -> sidelog.v1.AppendOptions
-	17, // 12: sidelog.v1.UploadResponse.ready:type_name -> sidelog.v1.UploadReady
-	18, // 13: sidelog.v1.UploadResponse.staged:type_name -> sidelog.v1.UploadStaged
-	9,  // 14: sidelog.v1.UploadResponse.result:type_name -> sidelog.v1.AppendResponse
-	9,  // 15: sidelog.v1.LookupKeyResponse.result:type_name -> sidelog.v1.AppendResponse
-	24, // 16: sidelog.v1.CheckImportRequest.files:type_name -> sidelog.v1.ImportQuery
-	22, // 17: sidelog.v1.CheckImportRequest.lookups:type_name -> sidelog.v1.ImportLookup
-	9,  // 18: sidelog.v1.ImportRecord.result:type_name -> sidelog.v1.AppendResponse
-	5,  // 19: sidelog.v1.ImportRecord.file:type_name -> sidelog.v1.ImportFile
-	5,  // 20: sidelog.v1.ImportQuery.file:type_name -> sidelog.v1.ImportFile
-	26, // 21: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
-	58, // 22: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
-	23, // 23: sidelog.v1.CheckImportResponse.candidates:type_name -> sidelog.v1.ImportRecord
-	22, // 24: sidelog.v1.CheckImportResponse.remaining_lookups:type_name -> sidelog.v1.ImportLookup
-	1,  // 25: sidelog.v1.ImportCheck.state:type_name -> sidelog.v1.ImportCheck.State
-	9,  // 26: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
-	5,  // 27: sidelog.v1.ImportCheck.saved_as:type_name -> sidelog.v1.ImportFile
-	23, // 28: sidelog.v1.ImportCheck.matches:type_name -> sidelog.v1.ImportRecord
-	7,  // 29: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
-	7,  // 30: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
-	33, // 31: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
-	58, // 32: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
-	32, // 33: sidelog.v1.ListKeysResponse.kept_logs:type_name -> sidelog.v1.KeptLog
-	31, // 34: sidelog.v1.ListKeysResponse.leader_history:type_name -> sidelog.v1.LeaderHistory
-	55, // 35: sidelog.v1.ListKeysResponse.suspended_retention:type_name -> sidelog.v1.Retention
-	59, // 36: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
+	4,  // 0: sidelog.v1.AppendOptions.producer:type_name -> sidelog.v1.Producer
+	6,  // 1: sidelog.v1.AppendOptions.import_file:type_name -> sidelog.v1.ImportFile
+	7,  // 2: sidelog.v1.AppendOptions.stream:type_name -> sidelog.v1.StreamPosition
+	3,  // 3: sidelog.v1.AppendRequest.records:type_name -> sidelog.v1.NewRecord
+	5,  // 4: sidelog.v1.AppendRequest.options:type_name -> sidelog.v1.AppendOptions
+	61, // 5: sidelog.v1.AppendResponse.error:type_name -> sidelog.v1.Error
+	9,  // 6: sidelog.v1.AppendRequests.requests:type_name -> sidelog.v1.AppendRequest
+	10, // 7: sidelog.v1.AppendResponses.responses:type_name -> sidelog.v1.AppendResponse
+	14, // 8: sidelog.v1.UploadRequest.header:type_name -> sidelog.v1.UploadHeader
+	15, // 9: sidelog.v1.UploadRequest.finish:type_name -> sidelog.v1.UploadFinish
+	16, // 10: sidelog.v1.UploadRequest.commit:type_name -> sidelog.v1.UploadCommit
+	5,  // 11: sidelog.v1.UploadHeader.options:type_name -> sidelog.v1.AppendOptions
+	18, // 12: sidelog.v1.UploadResponse.ready:type_name -> sidelog.v1.UploadReady
+	19, // 13: sidelog.v1.UploadResponse.staged:type_name -> sidelog.v1.UploadStaged
+	10, // 14: sidelog.v1.UploadResponse.result:type_name -> sidelog.v1.AppendResponse
+	10, // 15: sidelog.v1.LookupKeyResponse.result:type_name -> sidelog.v1.AppendResponse
+	25, // 16: sidelog.v1.CheckImportRequest.files:type_name -> sidelog.v1.ImportQuery
+	23, // 17: sidelog.v1.CheckImportRequest.lookups:type_name -> sidelog.v1.ImportLookup
+	10, // 18: sidelog.v1.ImportRecord.result:type_name -> sidelog.v1.AppendResponse
+	6,  // 19: sidelog.v1.ImportRecord.file:type_name -> sidelog.v1.ImportFile
+	6,  // 20: sidelog.v1.ImportQuery.file:type_name -> sidelog.v1.ImportFile
+	27, // 21: sidelog.v1.CheckImportResponse.files:type_name -> sidelog.v1.ImportCheck
+	59, // 22: sidelog.v1.CheckImportResponse.status:type_name -> sidelog.v1.GroupStatus
+	24, // 23: sidelog.v1.CheckImportResponse.candidates:type_name -> sidelog.v1.ImportRecord
+	23, // 24: sidelog.v1.CheckImportResponse.remaining_lookups:type_name -> sidelog.v1.ImportLookup
+	2,  // 25: sidelog.v1.ImportCheck.state:type_name -> sidelog.v1.ImportCheck.State
+	10, // 26: sidelog.v1.ImportCheck.result:type_name -> sidelog.v1.AppendResponse
+	6,  // 27: sidelog.v1.ImportCheck.saved_as:type_name -> sidelog.v1.ImportFile
+	24, // 28: sidelog.v1.ImportCheck.matches:type_name -> sidelog.v1.ImportRecord
+	8,  // 29: sidelog.v1.LookupStreamResponse.last_run:type_name -> sidelog.v1.StreamRun
+	8,  // 30: sidelog.v1.LookupStreamResponse.runs:type_name -> sidelog.v1.StreamRun
+	34, // 31: sidelog.v1.ListKeysResponse.keys:type_name -> sidelog.v1.SavedKey
+	59, // 32: sidelog.v1.ListKeysResponse.status:type_name -> sidelog.v1.GroupStatus
+	33, // 33: sidelog.v1.ListKeysResponse.kept_logs:type_name -> sidelog.v1.KeptLog
+	32, // 34: sidelog.v1.ListKeysResponse.leader_history:type_name -> sidelog.v1.LeaderHistory
+	56, // 35: sidelog.v1.ListKeysResponse.suspended_retention:type_name -> sidelog.v1.Retention
+	60, // 36: sidelog.v1.KeptLog.end_offsets_by_term:type_name -> sidelog.v1.KeptLog.EndOffsetsByTermEntry
 	0,  // 37: sidelog.v1.ReadRequest.consistency:type_name -> sidelog.v1.Consistency
-	34, // 38: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
+	35, // 38: sidelog.v1.ReadResponse.records:type_name -> sidelog.v1.Record
 	0,  // 39: sidelog.v1.FindOffsetRequest.consistency:type_name -> sidelog.v1.Consistency
 	0,  // 40: sidelog.v1.ReadRecordRequest.consistency:type_name -> sidelog.v1.Consistency
-	34, // 41: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
-	35, // 42: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
-	45, // 43: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
-	36, // 44: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
-	60, // 45: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
-	50, // 46: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
-	51, // 47: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
-	52, // 48: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
-	53, // 49: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
-	54, // 50: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
-	55, // 51: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
-	49, // 52: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
-	47, // 53: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
-	0,  // 54: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
-	57, // 55: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
-	61, // 56: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
-	55, // 57: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
-	48, // 58: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
-	8,  // 59: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
-	10, // 60: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
-	12, // 61: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
-	19, // 62: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
-	21, // 63: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
-	27, // 64: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
-	29, // 65: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
-	35, // 66: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
-	37, // 67: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
-	39, // 68: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
-	41, // 69: sidelog.v1.Log.LinkRecord:input_type -> sidelog.v1.LinkRecordRequest
-	43, // 70: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
-	46, // 71: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
-	56, // 72: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
-	9,  // 73: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
-	11, // 74: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
-	16, // 75: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
-	20, // 76: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
-	25, // 77: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
-	28, // 78: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
-	30, // 79: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
-	36, // 80: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
-	38, // 81: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
-	40, // 82: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
-	42, // 83: sidelog.v1.Log.LinkRecord:output_type -> sidelog.v1.LinkRecordResponse
-	44, // 84: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
-	58, // 85: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
-	58, // 86: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
-	73, // [73:87] is the sub-list for method output_type
-	59, // [59:73] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	35, // 41: sidelog.v1.ReadRecordResponse.record:type_name -> sidelog.v1.Record
+	36, // 42: sidelog.v1.SubscribeRequest.add:type_name -> sidelog.v1.ReadRequest
+	46, // 43: sidelog.v1.SubscribeResponse.events:type_name -> sidelog.v1.SubscribeEvent
+	37, // 44: sidelog.v1.SubscribeEvent.page:type_name -> sidelog.v1.ReadResponse
+	61, // 45: sidelog.v1.SubscribeEvent.error:type_name -> sidelog.v1.Error
+	51, // 46: sidelog.v1.CommandRequest.truncate:type_name -> sidelog.v1.Truncate
+	52, // 47: sidelog.v1.CommandRequest.set_cursor:type_name -> sidelog.v1.SetCursor
+	53, // 48: sidelog.v1.CommandRequest.delete_cursor:type_name -> sidelog.v1.DeleteCursor
+	54, // 49: sidelog.v1.CommandRequest.fence:type_name -> sidelog.v1.Fence
+	55, // 50: sidelog.v1.CommandRequest.seal:type_name -> sidelog.v1.Seal
+	56, // 51: sidelog.v1.CommandRequest.set_retention:type_name -> sidelog.v1.Retention
+	50, // 52: sidelog.v1.CommandRequest.skip:type_name -> sidelog.v1.Skip
+	48, // 53: sidelog.v1.CommandRequest.restore:type_name -> sidelog.v1.Restore
+	1,  // 54: sidelog.v1.CommandRequest.set_placement:type_name -> sidelog.v1.Placement
+	0,  // 55: sidelog.v1.GetGroupRequest.consistency:type_name -> sidelog.v1.Consistency
+	58, // 56: sidelog.v1.GroupStatus.cursors:type_name -> sidelog.v1.Cursor
+	62, // 57: sidelog.v1.GroupStatus.snapshot:type_name -> sidelog.v1.Snapshot
+	56, // 58: sidelog.v1.GroupStatus.retention:type_name -> sidelog.v1.Retention
+	49, // 59: sidelog.v1.GroupStatus.restore:type_name -> sidelog.v1.RestoreStatus
+	1,  // 60: sidelog.v1.GroupStatus.placement:type_name -> sidelog.v1.Placement
+	9,  // 61: sidelog.v1.Log.Append:input_type -> sidelog.v1.AppendRequest
+	11, // 62: sidelog.v1.Log.AppendStream:input_type -> sidelog.v1.AppendRequests
+	13, // 63: sidelog.v1.Log.Upload:input_type -> sidelog.v1.UploadRequest
+	20, // 64: sidelog.v1.Log.LookupKey:input_type -> sidelog.v1.LookupKeyRequest
+	22, // 65: sidelog.v1.Log.CheckImport:input_type -> sidelog.v1.CheckImportRequest
+	28, // 66: sidelog.v1.Log.LookupStream:input_type -> sidelog.v1.LookupStreamRequest
+	30, // 67: sidelog.v1.Log.ListKeys:input_type -> sidelog.v1.ListKeysRequest
+	36, // 68: sidelog.v1.Log.Read:input_type -> sidelog.v1.ReadRequest
+	38, // 69: sidelog.v1.Log.FindOffset:input_type -> sidelog.v1.FindOffsetRequest
+	40, // 70: sidelog.v1.Log.ReadRecord:input_type -> sidelog.v1.ReadRecordRequest
+	42, // 71: sidelog.v1.Log.LinkRecord:input_type -> sidelog.v1.LinkRecordRequest
+	44, // 72: sidelog.v1.Log.Subscribe:input_type -> sidelog.v1.SubscribeRequest
+	47, // 73: sidelog.v1.Log.Execute:input_type -> sidelog.v1.CommandRequest
+	57, // 74: sidelog.v1.Log.GetGroup:input_type -> sidelog.v1.GetGroupRequest
+	10, // 75: sidelog.v1.Log.Append:output_type -> sidelog.v1.AppendResponse
+	12, // 76: sidelog.v1.Log.AppendStream:output_type -> sidelog.v1.AppendResponses
+	17, // 77: sidelog.v1.Log.Upload:output_type -> sidelog.v1.UploadResponse
+	21, // 78: sidelog.v1.Log.LookupKey:output_type -> sidelog.v1.LookupKeyResponse
+	26, // 79: sidelog.v1.Log.CheckImport:output_type -> sidelog.v1.CheckImportResponse
+	29, // 80: sidelog.v1.Log.LookupStream:output_type -> sidelog.v1.LookupStreamResponse
+	31, // 81: sidelog.v1.Log.ListKeys:output_type -> sidelog.v1.ListKeysResponse
+	37, // 82: sidelog.v1.Log.Read:output_type -> sidelog.v1.ReadResponse
+	39, // 83: sidelog.v1.Log.FindOffset:output_type -> sidelog.v1.FindOffsetResponse
+	41, // 84: sidelog.v1.Log.ReadRecord:output_type -> sidelog.v1.ReadRecordResponse
+	43, // 85: sidelog.v1.Log.LinkRecord:output_type -> sidelog.v1.LinkRecordResponse
+	45, // 86: sidelog.v1.Log.Subscribe:output_type -> sidelog.v1.SubscribeResponse
+	59, // 87: sidelog.v1.Log.Execute:output_type -> sidelog.v1.GroupStatus
+	59, // 88: sidelog.v1.Log.GetGroup:output_type -> sidelog.v1.GroupStatus
+	75, // [75:89] is the sub-list for method output_type
+	61, // [61:75] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_api_log_proto_init() }
@@ -5308,6 +5389,7 @@ func file_api_log_proto_init() {
 		(*CommandRequest_SetRetention)(nil),
 		(*CommandRequest_Skip)(nil),
 		(*CommandRequest_Restore)(nil),
+		(*CommandRequest_SetPlacement)(nil),
 	}
 	file_api_log_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
@@ -5315,7 +5397,7 @@ func file_api_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_log_proto_rawDesc), len(file_api_log_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,

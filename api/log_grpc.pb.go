@@ -70,7 +70,7 @@ type LogClient interface {
 	LinkRecord(ctx context.Context, in *LinkRecordRequest, opts ...grpc.CallOption) (*LinkRecordResponse, error)
 	// Subscribe follows any number of groups on one stream.
 	Subscribe(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SubscribeRequest, SubscribeResponse], error)
-	// Execute commits a command: truncate, cursor, fence, seal or retention.
+	// Execute commits a command: truncate, cursor, fence, seal, retention or placement.
 	Execute(ctx context.Context, in *CommandRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 	GetGroup(ctx context.Context, in *GetGroupRequest, opts ...grpc.CallOption) (*GroupStatus, error)
 }
@@ -276,7 +276,7 @@ type LogServer interface {
 	LinkRecord(context.Context, *LinkRecordRequest) (*LinkRecordResponse, error)
 	// Subscribe follows any number of groups on one stream.
 	Subscribe(grpc.BidiStreamingServer[SubscribeRequest, SubscribeResponse]) error
-	// Execute commits a command: truncate, cursor, fence, seal or retention.
+	// Execute commits a command: truncate, cursor, fence, seal, retention or placement.
 	Execute(context.Context, *CommandRequest) (*GroupStatus, error)
 	GetGroup(context.Context, *GetGroupRequest) (*GroupStatus, error)
 	mustEmbedUnimplementedLogServer()

@@ -1376,6 +1376,15 @@ func (m *CommandRequest_Restore) CloneVT() isCommandRequest_Command {
 	return r
 }
 
+func (m *CommandRequest_SetPlacement) CloneVT() isCommandRequest_Command {
+	if m == nil {
+		return (*CommandRequest_SetPlacement)(nil)
+	}
+	r := new(CommandRequest_SetPlacement)
+	r.SetPlacement = m.SetPlacement
+	return r
+}
+
 func (m *Restore) CloneVT() *Restore {
 	if m == nil {
 		return (*Restore)(nil)
@@ -1621,6 +1630,7 @@ func (m *GroupStatus) CloneVT() *GroupStatus {
 	r.UncommittedSideFileCount = m.UncommittedSideFileCount
 	r.Restore = m.Restore.CloneVT()
 	r.RetentionSuspended = m.RetentionSuspended
+	r.Placement = m.Placement
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -3616,6 +3626,23 @@ func (this *CommandRequest_Restore) EqualVT(thatIface isCommandRequest_Command) 
 	return true
 }
 
+func (this *CommandRequest_SetPlacement) EqualVT(thatIface isCommandRequest_Command) bool {
+	that, ok := thatIface.(*CommandRequest_SetPlacement)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.SetPlacement != that.SetPlacement {
+		return false
+	}
+	return true
+}
+
 func (this *Restore) EqualVT(that *Restore) bool {
 	if this == that {
 		return true
@@ -3984,6 +4011,9 @@ func (this *GroupStatus) EqualVT(that *GroupStatus) bool {
 		return false
 	}
 	if this.RetentionSuspended != that.RetentionSuspended {
+		return false
+	}
+	if this.Placement != that.Placement {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7298,6 +7328,20 @@ func (m *CommandRequest_Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	}
 	return len(dAtA) - i, nil
 }
+func (m *CommandRequest_SetPlacement) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *CommandRequest_SetPlacement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetPlacement))
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0xc0
+	return len(dAtA) - i, nil
+}
 func (m *Restore) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -7892,6 +7936,13 @@ func (m *GroupStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Placement != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Placement))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.RetentionSuspended {
 		i--
@@ -9473,6 +9524,15 @@ func (m *CommandRequest_Restore) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *CommandRequest_SetPlacement) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.SetPlacement))
+	return n
+}
 func (m *Restore) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9767,6 +9827,9 @@ func (m *GroupStatus) SizeVT() (n int) {
 	}
 	if m.RetentionSuspended {
 		n += 3
+	}
+	if m.Placement != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Placement))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17936,6 +17999,26 @@ func (m *CommandRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SettingVersion = &v
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetPlacement", wireType)
+			}
+			var v Placement
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= Placement(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &CommandRequest_SetPlacement{SetPlacement: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19752,6 +19835,25 @@ func (m *GroupStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RetentionSuspended = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Placement", wireType)
+			}
+			m.Placement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Placement |= Placement(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27920,6 +28022,26 @@ func (m *CommandRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SettingVersion = &v
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetPlacement", wireType)
+			}
+			var v Placement
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= Placement(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Command = &CommandRequest_SetPlacement{SetPlacement: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29761,6 +29883,25 @@ func (m *GroupStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RetentionSuspended = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Placement", wireType)
+			}
+			m.Placement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Placement |= Placement(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

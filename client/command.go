@@ -83,6 +83,11 @@ func (g *Group) SetRetention(ctx context.Context, retention *api.Retention) (*ap
 	return g.changeSetting(ctx, &api.CommandRequest{Command: &api.CommandRequest_SetRetention{SetRetention: retention}})
 }
 
+// SetPlacement says what may move the group's replicas. Balancing follows it within about a second, and finishes a move that has begun.
+func (g *Group) SetPlacement(ctx context.Context, placement api.Placement) (*api.GroupStatus, error) {
+	return g.changeSetting(ctx, &api.CommandRequest{Command: &api.CommandRequest_SetPlacement{SetPlacement: placement}})
+}
+
 func (g *Group) setCursor(ctx context.Context, command *api.SetCursor) (*api.GroupStatus, error) {
 	return g.changeSetting(ctx, &api.CommandRequest{Command: &api.CommandRequest_SetCursor{SetCursor: command}})
 }

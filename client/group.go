@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
 )
 
 // Group is a handle to one log. It pins the group's ID: once the group is
@@ -101,20 +102,56 @@ func (c *Client) CreateGroup(ctx context.Context, name string, replicaCount int)
 // CreateGroups is CreateGroup for many names, in few requests. After an error,
 // some of the groups may exist.
 func (c *Client) CreateGroups(ctx context.Context, names []string, replicaCount int) ([]*Group, error) {
-	if err := api.ValidateReplicaCount(replicaCount); err != nil && replicaCount != 0 {
-		return nil, err
-	}
-	return c.collectGroups(ctx, names, func(names []string) (map[string]*api.Route, error) {
-		return c.sendCreations(ctx, names, replicaCount, false)
-	})
+	return c.CreateGroupsWith(ctx, names, CreateOptions{ReplicaCount: replicaCount})
 }
 
-// sendCreations returns the routes by name. isExistingOnly is as in api.CreateGroupsRequest.
-func (c *Client) sendCreations(ctx context.Context, names []string, replicaCount int, isExistingOnly bool) (map[string]*api.Route, error) {
+// CreateOptions describes new groups. It changes no existing one.
+type CreateOptions struct {
+	// ReplicaCount is as for CreateGroup. With Like, it must be 0 or the count of that group.
+	ReplicaCount int
+	// Like names a group whose nodes the new groups get, as the children of a split should.
+	Like string
+	// Placement defaults to that of Like, or else to PLACEMENT_AUTO.
+	Placement *api.Placement
+}
+
+// CreateGroupsWith is CreateGroups with further options.
+func (c *Client) CreateGroupsWith(ctx context.Context, names []string, options CreateOptions) ([]*Group, error) {
+	if err := api.ValidateReplicaCount(options.ReplicaCount); err != nil && options.ReplicaCount != 0 {
+		return nil, err
+	}
+	request := &api.CreateGroupsRequest{ReplicaCount: uint32(options.ReplicaCount), Like: options.Like}
+	if options.Placement != nil {
+		request.Placement = *options.Placement
+	} else if options.Like != "" {
+		model, err := c.OpenGroup(ctx, options.Like)
+		if err != nil {
+			return nil, err
+		}
+		status, err := model.GetStatus(ctx, ReadOptions{})
+		if err != nil {
+			return nil, err
+		}
+		request.Placement = status.Placement
+	}
+	// A node of an earlier release would ignore both fields.
+	if request.Like != "" || request.Placement != api.Placement_PLACEMENT_AUTO {
+		if status, err := c.GetClusterStatus(ctx); err != nil {
+			return nil, err
+		} else if status.ClusterVersion < pb.ClusterVersion5 {
+			return nil, api.Refusedf(api.Code_CODE_UPGRADE_REQUIRED, "a creation with like or placement needs cluster version %d, and the cluster is at version %d", pb.ClusterVersion5, status.ClusterVersion)
+		}
+	}
+	return c.collectGroups(ctx, names, func(names []string) (map[string]*api.Route, error) { return c.sendCreations(ctx, names, request) })
+}
+
+// sendCreations sends template for names, and returns the routes by name.
+func (c *Client) sendCreations(ctx context.Context, names []string, template *api.CreateGroupsRequest) (map[string]*api.Route, error) {
 	routes := make(map[string]*api.Route, len(names))
 	for chunk := range slices.Chunk(names, maxNamesPerRequest) {
-		response, err := changeCatalog(ctx, c, api.ClusterClient.CreateGroups,
-			&api.CreateGroupsRequest{Groups: chunk, ReplicaCount: uint32(replicaCount), ExistingOnly: isExistingOnly})
+		request := template.CloneVT()
+		request.Groups = chunk
+		response, err := changeCatalog(ctx, c, api.ClusterClient.CreateGroups, request)
 		if err != nil {
 			return nil, err
 		}

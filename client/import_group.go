@@ -29,7 +29,7 @@ func (p *ImportPlan) lookUpGroups(ctx context.Context) {
 			route := routes[g.name]
 			return isConfirmed(route) && route.Error == nil && !route.HasDeletionAttempt
 		})
-		routes, _ = p.client.sendCreations(ctx, names, p.options.ReplicaCount, true) // resolveGroup tries the remaining groups.
+		routes, _ = p.client.sendCreations(ctx, names, &api.CreateGroupsRequest{ExistingOnly: true}) // resolveGroup tries the remaining groups.
 	}
 	for _, g := range groups {
 		if route := routes[g.name]; route != nil && route.Error == nil {
@@ -94,7 +94,7 @@ func (g *groupPlan) resolveGroup(ctx context.Context) (err error) {
 func (g *groupPlan) retainGroup(ctx context.Context, found *api.Route) (*Group, error) {
 	var routes map[string]*api.Route
 	err := g.callWithQueryTimeout(ctx, func(ctx context.Context) (err error) {
-		routes, err = g.client.sendCreations(ctx, []string{g.name}, g.options.ReplicaCount, true)
+		routes, err = g.client.sendCreations(ctx, []string{g.name}, &api.CreateGroupsRequest{ExistingOnly: true})
 		return err
 	})
 	switch route := routes[g.name]; {

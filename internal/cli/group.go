@@ -51,24 +51,30 @@ func convertRoute(route *api.Route) map[string]any {
 }
 
 func newGroupCreateCommand(options *globalOptions) *cobra.Command {
-	var replicaCount int
+	var creation client.CreateOptions
 	command := &cobra.Command{
 		Use:   "create NAME...",
 		Short: "Create groups; an existing group is left as it is",
 		Args:  requireArgs(1, math.MaxInt),
 		RunE: func(command *cobra.Command, names []string) error {
-			if err := cmp.Or(validateGroupNames(names), validateReplicaCount(replicaCount)); err != nil {
+			if err := cmp.Or(validateGroupNames(names), validateReplicaCount(creation.ReplicaCount)); err != nil {
 				return err
 			}
+			if !command.Flags().Changed("replicas") {
+				creation.ReplicaCount = 0
+			}
 			return options.runClient(command, func(ctx context.Context, s *session) error {
-				groups, err := s.client.CreateGroups(ctx, names, replicaCount)
+				groups, err := s.client.CreateGroupsWith(ctx, names, creation)
 				if err != nil {
 					return err
 				}
 				for _, group := range groups {
 					route, note := group.GetRoute(), ""
-					if command.Flags().Changed("replicas") && int(route.ReplicaCount) > replicaCount {
+					if creation.ReplicaCount != 0 && int(route.ReplicaCount) > creation.ReplicaCount {
 						note = fmt.Sprintf(" and keeps its %d replicas", route.ReplicaCount)
+					}
+					if err := checkCreatedPlacement(ctx, group, creation.Placement); err != nil {
+						return err
 					}
 					err := s.print(convertRoute(route), "group %s (ID %d) is on %s%s", group.Name(), group.ID(), strings.Join(route.GetReplicas(), ","), note)
 					if err != nil {
@@ -79,8 +85,31 @@ func newGroupCreateCommand(options *globalOptions) *cobra.Command {
 			})
 		},
 	}
-	command.Flags().IntVar(&replicaCount, "replicas", 3, "3 or 5; an existing group with fewer is an error")
+	command.Flags().IntVar(&creation.ReplicaCount, "replicas", 3, "3 or 5; an existing group with fewer is an error")
+	command.Flags().StringVar(&creation.Like, "like", "", "use the nodes of this `group`, and by default its placement")
+	addPlacementFlag(command, &creation.Placement)
 	return command
+}
+
+// addPlacementFlag leaves placement nil unless the flag is given.
+func addPlacementFlag(command *cobra.Command, placement **api.Placement) {
+	command.Flags().Func("placement", "`auto` or manual, which lets only repairs, decommissioning and move-replica move replicas", func(label string) error {
+		parsed, err := api.ParsePlacement(label)
+		*placement = &parsed
+		return err
+	})
+}
+
+// checkCreatedPlacement fails if group existed with another placement than expected, which may be nil.
+func checkCreatedPlacement(ctx context.Context, group *client.Group, expected *api.Placement) error {
+	if expected == nil {
+		return nil
+	}
+	status, err := group.GetStatus(ctx, client.ReadOptions{})
+	if err == nil && status.Placement != *expected {
+		return fmt.Errorf("group %q exists with placement %s; to change it, run 'sidelog group set %[1]s --placement %[3]s'", group.Name(), status.Placement.Label(), expected.Label())
+	}
+	return err
 }
 
 func newGroupListCommand(options *globalOptions) *cobra.Command {
@@ -146,6 +175,7 @@ func buildGroupRows(status *api.GroupStatus) [][]any {
 		{"leader", fmt.Sprintf("%s (term %d)", cmp.Or(status.GetLeader(), "-"), status.GetTerm())},
 		{"replicas", strings.Join(status.GetReplicas(), ",")},
 		{"learners", cmp.Or(strings.Join(status.GetLearners(), ","), "-")},
+		{"placement", status.GetPlacement().Label()},
 		{"epoch", status.GetEpoch()},
 		{"sealed", status.GetSealed()},
 		{"retention", formatGroupRetention(status)},

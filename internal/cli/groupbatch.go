@@ -95,25 +95,26 @@ func newGroupSetCommand(options *globalOptions) *cobra.Command {
 	var (
 		selector     groupSelector
 		replicaCount int
+		placement    *api.Placement
 		retention    retentionFlags
 	)
 	command := &cobra.Command{
 		Use:   "set {NAME... | --prefix P}",
-		Short: "Change the replica count or retention of groups",
-		Long:  "Change the replica count or retention of groups. The retention flags replace the whole policy.",
+		Short: "Change the replica count, placement or retention of groups",
+		Long:  "Change the replica count, placement or retention of groups. The retention flags replace the whole policy.",
 		RunE: func(command *cobra.Command, names []string) error {
 			policy, err := retention.buildPolicy()
 			if err == nil && command.Flags().Changed("replicas") {
 				err = validateReplicaCount(replicaCount)
-			} else if err == nil && policy == nil {
-				err = errors.New("nothing to set, expected --replicas, --keep-all, --cluster-default or a retention limit")
+			} else if err == nil && policy == nil && placement == nil {
+				err = errors.New("nothing to set, expected --replicas, --placement, --keep-all, --cluster-default or a retention limit")
 			}
 			if err != nil {
 				return err
 			}
 			if len(names) == 1 {
 				return options.runGroupCall(command, names[0], buildGroupRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
-					return applySettings(ctx, group, replicaCount, policy)
+					return applySettings(ctx, group, replicaCount, placement, policy)
 				})
 			}
 			return options.runClient(command, func(ctx context.Context, s *session) error {
@@ -122,7 +123,7 @@ func newGroupSetCommand(options *globalOptions) *cobra.Command {
 					return err
 				}
 				return changeGroups(ctx, s, groups, func(group *client.Group) (any, string, error) {
-					status, err := applySettings(ctx, group, replicaCount, policy)
+					status, err := applySettings(ctx, group, replicaCount, placement, policy)
 					return status, fmt.Sprintf("group %s has %d replicas; retention: %s", group.Name(), len(status.GetReplicas()), formatGroupRetention(status)), err
 				})
 			})
@@ -130,13 +131,19 @@ func newGroupSetCommand(options *globalOptions) *cobra.Command {
 	}
 	selector.addFlags(command)
 	command.Flags().IntVar(&replicaCount, "replicas", 0, "3 or 5; replicas are added or removed in the background")
+	addPlacementFlag(command, &placement)
 	retention.addFlags(command.Flags())
 	command.Flags().BoolVar(&retention.useClusterDefault, "cluster-default", false, "follow the cluster's default retention")
 	return command
 }
 
-// applySettings keeps the group's replica count if replicaCount is 0, and its retention if policy is nil.
-func applySettings(ctx context.Context, group *client.Group, replicaCount int, policy *api.Retention) (*api.GroupStatus, error) {
+// applySettings keeps the group's replica count if replicaCount is 0, and its placement and retention if those are nil.
+func applySettings(ctx context.Context, group *client.Group, replicaCount int, placement *api.Placement, policy *api.Retention) (*api.GroupStatus, error) {
+	if placement != nil {
+		if _, err := group.SetPlacement(ctx, *placement); err != nil {
+			return nil, err
+		}
+	}
 	if replicaCount != 0 {
 		if _, err := group.SetReplicaCount(ctx, replicaCount); err != nil {
 			return nil, err

@@ -69,7 +69,7 @@ func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) 
 	}
 }
 
-// formatEnumName converts NODE_STATE_ACTIVE to active.
+// formatEnumName converts NODE_STATE_ACTIVE to active, and PLACEMENT_AUTO to auto.
 func formatEnumName(name string) string {
-	return strings.ToLower(strings.TrimPrefix(name, "NODE_STATE_"))
+	return strings.ToLower(strings.TrimPrefix(strings.TrimPrefix(name, "NODE_STATE_"), "PLACEMENT_"))
 }

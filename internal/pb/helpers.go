@@ -118,3 +118,11 @@ func CheckDeletionVersion(groupName string, version, minVersion uint64) *api.Err
 	failure.Superseded = true
 	return failure
 }
+
+// GetPlacement returns the placement of a group whose state has override, which may be nil.
+func (d *Descriptor) GetPlacement(override *api.Placement) api.Placement {
+	if override != nil {
+		return *override
+	}
+	return d.GetInitialPlacement()
+}

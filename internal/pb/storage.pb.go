@@ -228,9 +228,11 @@ type Descriptor struct {
 	// The groups that recoveries have replaced to make this one, oldest first.
 	AncestorGroupIds []uint64 `protobuf:"varint,11,rep,packed,name=ancestor_group_ids,json=ancestorGroupIds,proto3" json:"ancestor_group_ids,omitempty"`
 	// That of the sidelog.v1.GroupIDRange with group_id, or 0 for a group from before cluster version 4.
-	IssuerToken   uint64 `protobuf:"fixed64,30,opt,name=issuer_token,json=issuerToken,proto3" json:"issuer_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IssuerToken uint64 `protobuf:"fixed64,30,opt,name=issuer_token,json=issuerToken,proto3" json:"issuer_token,omitempty"`
+	// It applies until GroupState has one. Requires cluster version 5.
+	InitialPlacement api.Placement `protobuf:"varint,40,opt,name=initial_placement,json=initialPlacement,proto3,enum=sidelog.v1.Placement" json:"initial_placement,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Descriptor) Reset() {
@@ -317,6 +319,13 @@ func (x *Descriptor) GetIssuerToken() uint64 {
 		return x.IssuerToken
 	}
 	return 0
+}
+
+func (x *Descriptor) GetInitialPlacement() api.Placement {
+	if x != nil {
+		return x.InitialPlacement
+	}
+	return api.Placement(0)
 }
 
 type MembershipChange struct {
@@ -823,6 +832,7 @@ type Command struct {
 	//	*Command_KeepProducerCount
 	//	*Command_MinDeletionVersion
 	//	*Command_AddImportId
+	//	*Command_SetPlacement
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// Set on a cursor or retention command from cluster version 4 on: the group's new setting version.
 	SettingChange *SettingChange `protobuf:"bytes,20,opt,name=setting_change,json=settingChange,proto3" json:"setting_change,omitempty"`
@@ -968,6 +978,15 @@ func (x *Command) GetAddImportId() *KeyRecords {
 	return nil
 }
 
+func (x *Command) GetSetPlacement() api.Placement {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetPlacement); ok {
+			return x.SetPlacement
+		}
+	}
+	return api.Placement(0)
+}
+
 func (x *Command) GetSettingChange() *SettingChange {
 	if x != nil {
 		return x.SettingChange
@@ -1033,6 +1052,11 @@ type Command_AddImportId struct {
 	AddImportId *KeyRecords `protobuf:"bytes,11,opt,name=add_import_id,json=addImportId,proto3,oneof"`
 }
 
+type Command_SetPlacement struct {
+	// Requires cluster version 5.
+	SetPlacement api.Placement `protobuf:"varint,40,opt,name=set_placement,json=setPlacement,proto3,enum=sidelog.v1.Placement,oneof"`
+}
+
 func (*Command_Truncate) isCommand_Kind() {}
 
 func (*Command_SetCursor) isCommand_Kind() {}
@@ -1054,6 +1078,8 @@ func (*Command_KeepProducerCount) isCommand_Kind() {}
 func (*Command_MinDeletionVersion) isCommand_Kind() {}
 
 func (*Command_AddImportId) isCommand_Kind() {}
+
+func (*Command_SetPlacement) isCommand_Kind() {}
 
 // Entry is the data of a normal Raft entry: batches, one batch with a payload,
 // or a command.
@@ -1595,6 +1621,8 @@ type GroupState struct {
 	RetentionSuspensionIndex uint64 `protobuf:"varint,70,opt,name=retention_suspension_index,json=retentionSuspensionIndex,proto3" json:"retention_suspension_index,omitempty"`
 	// Absent before the first Entry.leader_token.
 	LeaderHistory *api.LeaderHistory `protobuf:"bytes,83,opt,name=leader_history,json=leaderHistory,proto3" json:"leader_history,omitempty"`
+	// Replaces Descriptor.initial_placement.
+	Placement *api.Placement `protobuf:"varint,49,opt,name=placement,proto3,enum=sidelog.v1.Placement,oneof" json:"placement,omitempty"`
 	// The only KeptLog of a state without kept_logs. They are read, and no longer written.
 	ReplacedGroupId     uint64 `protobuf:"varint,44,opt,name=replaced_group_id,json=replacedGroupId,proto3" json:"replaced_group_id,omitempty"`
 	KeptBeforeOffset    uint64 `protobuf:"varint,45,opt,name=kept_before_offset,json=keptBeforeOffset,proto3" json:"kept_before_offset,omitempty"`
@@ -1809,6 +1837,13 @@ func (x *GroupState) GetLeaderHistory() *api.LeaderHistory {
 	return nil
 }
 
+func (x *GroupState) GetPlacement() api.Placement {
+	if x != nil && x.Placement != nil {
+		return *x.Placement
+	}
+	return api.Placement(0)
+}
+
 func (x *GroupState) GetReplacedGroupId() uint64 {
 	if x != nil {
 		return x.ReplacedGroupId
@@ -1840,7 +1875,7 @@ func (x *GroupState) GetKeptCommittedOffset() uint64 {
 // SettingChange holds the setting versions at which one cursor, or the retention, last changed.
 type SettingChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for the retention.
+	// Empty for the retention, and "/placement" for the placement.
 	Cursor  string `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// That of the last change other than the advance of a cursor.
@@ -2443,7 +2478,8 @@ type ReplicaSummary struct {
 	// As in Checkpoint. deleted is set too.
 	IsRetired bool `protobuf:"varint,45,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	// The applied writer epoch.
-	Epoch         uint64 `protobuf:"varint,60,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch         uint64        `protobuf:"varint,60,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Placement     api.Placement `protobuf:"varint,49,opt,name=placement,proto3,enum=sidelog.v1.Placement" json:"placement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2644,6 +2680,13 @@ func (x *ReplicaSummary) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *ReplicaSummary) GetPlacement() api.Placement {
+	if x != nil {
+		return x.Placement
+	}
+	return api.Placement(0)
 }
 
 type MemberProblem struct {
@@ -2890,7 +2933,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\xa8\x02\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"\xec\x02\n" +
 	"\n" +
 	"Descriptor\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
@@ -2901,7 +2944,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x10demoted_store_id\x18\n" +
 	" \x01(\x06R\x0edemotedStoreId\x12,\n" +
 	"\x12ancestor_group_ids\x18\v \x03(\x04R\x10ancestorGroupIds\x12!\n" +
-	"\fissuer_token\x18\x1e \x01(\x06R\vissuerToken\"\x82\x02\n" +
+	"\fissuer_token\x18\x1e \x01(\x06R\vissuerToken\x12B\n" +
+	"\x11initial_placement\x18( \x01(\x0e2\x15.sidelog.v1.PlacementR\x10initialPlacement\"\x82\x02\n" +
 	"\x10MembershipChange\x12;\n" +
 	"\x04kind\x18\x01 \x01(\x0e2'.sidelog.internal.MembershipChange.KindR\x04kind\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12)\n" +
@@ -2949,7 +2993,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"=\n" +
 	"\n" +
 	"KeyRecords\x12/\n" +
-	"\x04keys\x18\x01 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xa8\x05\n" +
+	"\x04keys\x18\x01 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\"\xe6\x05\n" +
 	"\aCommand\x12:\n" +
 	"\btruncate\x18\x01 \x01(\v2\x1c.sidelog.internal.TruncationH\x00R\btruncate\x123\n" +
 	"\n" +
@@ -2963,7 +3007,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x13keep_producer_count\x18\t \x01(\rH\x00R\x11keepProducerCount\x122\n" +
 	"\x14min_deletion_version\x18\n" +
 	" \x01(\x04H\x00R\x12minDeletionVersion\x12B\n" +
-	"\radd_import_id\x18\v \x01(\v2\x1c.sidelog.internal.KeyRecordsH\x00R\vaddImportId\x12F\n" +
+	"\radd_import_id\x18\v \x01(\v2\x1c.sidelog.internal.KeyRecordsH\x00R\vaddImportId\x12<\n" +
+	"\rset_placement\x18( \x01(\x0e2\x15.sidelog.v1.PlacementH\x00R\fsetPlacement\x12F\n" +
 	"\x0esetting_change\x18\x14 \x01(\v2\x1f.sidelog.internal.SettingChangeR\rsettingChange\x12&\n" +
 	"\ffence_offset\x18\x15 \x01(\x04H\x01R\vfenceOffset\x88\x01\x01B\x06\n" +
 	"\x04kindB\x0f\n" +
@@ -3014,7 +3059,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"end_offset\x18\x04 \x01(\x04R\tendOffset\x12 \n" +
 	"\ftime_unix_ms\x18\x05 \x01(\x03R\n" +
 	"timeUnixMs\x128\n" +
-	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xa4\n" +
+	"\aresults\x18\x06 \x03(\v2\x1e.sidelog.internal.AppendResultR\aresults\"\xec\n" +
 	"\n" +
 	"\n" +
 	"GroupState\x12\x14\n" +
@@ -3046,12 +3091,15 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x14min_deletion_version\x18+ \x01(\x04R\x12minDeletionVersion\x120\n" +
 	"\tkept_logs\x18< \x03(\v2\x13.sidelog.v1.KeptLogR\bkeptLogs\x12<\n" +
 	"\x1aretention_suspension_index\x18F \x01(\x04R\x18retentionSuspensionIndex\x12@\n" +
-	"\x0eleader_history\x18S \x01(\v2\x19.sidelog.v1.LeaderHistoryR\rleaderHistory\x12*\n" +
+	"\x0eleader_history\x18S \x01(\v2\x19.sidelog.v1.LeaderHistoryR\rleaderHistory\x128\n" +
+	"\tplacement\x181 \x01(\x0e2\x15.sidelog.v1.PlacementH\x01R\tplacement\x88\x01\x01\x12*\n" +
 	"\x11replaced_group_id\x18, \x01(\x04R\x0freplacedGroupId\x12,\n" +
 	"\x12kept_before_offset\x18- \x01(\x04R\x10keptBeforeOffset\x12\x1b\n" +
 	"\tkept_term\x18. \x01(\x04R\bkeptTerm\x122\n" +
 	"\x15kept_committed_offset\x18/ \x01(\x04R\x13keptCommittedOffsetB\x0f\n" +
-	"\r_fence_offset\"f\n" +
+	"\r_fence_offsetB\f\n" +
+	"\n" +
+	"_placement\"f\n" +
 	"\rSettingChange\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -3103,7 +3151,7 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\x12)\n" +
 	"\x10through_sequence\x18\x03 \x01(\x04R\x0fthroughSequence\x12=\n" +
 	"\tproducers\x18\x04 \x03(\v2\x1f.sidelog.internal.ProducerStateR\tproducers\x122\n" +
-	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\x81\a\n" +
+	"\x05state\x18\x05 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\"\xb6\a\n" +
 	"\x0eReplicaSummary\x122\n" +
 	"\x05group\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12\x1d\n" +
 	"\n" +
@@ -3136,7 +3184,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0ewithholds_vote\x18) \x01(\bR\rwithholdsVote\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18- \x01(\bR\tisRetired\x12\x14\n" +
-	"\x05epoch\x18< \x01(\x04R\x05epochJ\x04\b\r\x10\x0eJ\x04\b\x14\x10\x15\"_\n" +
+	"\x05epoch\x18< \x01(\x04R\x05epoch\x123\n" +
+	"\tplacement\x181 \x01(\x0e2\x15.sidelog.v1.PlacementR\tplacementJ\x04\b\r\x10\x0eJ\x04\b\x14\x10\x15\"_\n" +
 	"\rMemberProblem\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x123\n" +
 	"\aproblem\x18\x02 \x01(\x0e2\x19.sidelog.internal.ProblemR\aproblem\"\xc5\x03\n" +
@@ -3217,70 +3266,75 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*MemberProblem)(nil),      // 26: sidelog.internal.MemberProblem
 	(*ReplicaCheck)(nil),       // 27: sidelog.internal.ReplicaCheck
 	(*EntryRange)(nil),         // 28: sidelog.internal.EntryRange
-	(*api.ImportFile)(nil),     // 29: sidelog.v1.ImportFile
-	(*api.StreamRun)(nil),      // 30: sidelog.v1.StreamRun
-	(*api.RestoreStatus)(nil),  // 31: sidelog.v1.RestoreStatus
-	(*api.Cursor)(nil),         // 32: sidelog.v1.Cursor
-	(*api.Fence)(nil),          // 33: sidelog.v1.Fence
-	(*api.Retention)(nil),      // 34: sidelog.v1.Retention
-	(*api.Snapshot)(nil),       // 35: sidelog.v1.Snapshot
-	(*api.KeptLog)(nil),        // 36: sidelog.v1.KeptLog
-	(*api.LeaderHistory)(nil),  // 37: sidelog.v1.LeaderHistory
+	(api.Placement)(0),         // 29: sidelog.v1.Placement
+	(*api.ImportFile)(nil),     // 30: sidelog.v1.ImportFile
+	(*api.StreamRun)(nil),      // 31: sidelog.v1.StreamRun
+	(*api.RestoreStatus)(nil),  // 32: sidelog.v1.RestoreStatus
+	(*api.Cursor)(nil),         // 33: sidelog.v1.Cursor
+	(*api.Fence)(nil),          // 34: sidelog.v1.Fence
+	(*api.Retention)(nil),      // 35: sidelog.v1.Retention
+	(*api.Snapshot)(nil),       // 36: sidelog.v1.Snapshot
+	(*api.KeptLog)(nil),        // 37: sidelog.v1.KeptLog
+	(*api.LeaderHistory)(nil),  // 38: sidelog.v1.LeaderHistory
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
 	2,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
-	1,  // 1: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
-	29, // 2: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
-	30, // 3: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
-	12, // 4: sidelog.internal.Truncation.through:type_name -> sidelog.internal.Position
-	31, // 5: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
-	21, // 6: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
-	21, // 7: sidelog.internal.KeyRecords.keys:type_name -> sidelog.internal.KeyRecord
-	7,  // 8: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
-	32, // 9: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
-	33, // 10: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
-	34, // 11: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
-	8,  // 12: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
-	9,  // 13: sidelog.internal.Command.add_import_id:type_name -> sidelog.internal.KeyRecords
-	18, // 14: sidelog.internal.Command.setting_change:type_name -> sidelog.internal.SettingChange
-	5,  // 15: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
-	6,  // 16: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
-	10, // 17: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
-	12, // 18: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
-	13, // 19: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
-	15, // 20: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
-	32, // 21: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
-	35, // 22: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
-	34, // 23: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
-	16, // 24: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
-	19, // 25: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
-	31, // 26: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
-	18, // 27: sidelog.internal.GroupState.setting_changes:type_name -> sidelog.internal.SettingChange
-	36, // 28: sidelog.internal.GroupState.kept_logs:type_name -> sidelog.v1.KeptLog
-	37, // 29: sidelog.internal.GroupState.leader_history:type_name -> sidelog.v1.LeaderHistory
-	17, // 30: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
-	3,  // 31: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
-	3,  // 32: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
-	12, // 33: sidelog.internal.Checkpoint.applied:type_name -> sidelog.internal.Position
-	15, // 34: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	29, // 35: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
-	30, // 36: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
-	12, // 37: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
-	3,  // 38: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
-	17, // 39: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
-	3,  // 40: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
-	21, // 41: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
-	16, // 42: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
-	17, // 43: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
-	3,  // 44: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
-	26, // 45: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
-	0,  // 46: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
-	28, // 47: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	29, // 1: sidelog.internal.Descriptor.initial_placement:type_name -> sidelog.v1.Placement
+	1,  // 2: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
+	30, // 3: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
+	31, // 4: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
+	12, // 5: sidelog.internal.Truncation.through:type_name -> sidelog.internal.Position
+	32, // 6: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
+	21, // 7: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
+	21, // 8: sidelog.internal.KeyRecords.keys:type_name -> sidelog.internal.KeyRecord
+	7,  // 9: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
+	33, // 10: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
+	34, // 11: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
+	35, // 12: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
+	8,  // 13: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
+	9,  // 14: sidelog.internal.Command.add_import_id:type_name -> sidelog.internal.KeyRecords
+	29, // 15: sidelog.internal.Command.set_placement:type_name -> sidelog.v1.Placement
+	18, // 16: sidelog.internal.Command.setting_change:type_name -> sidelog.internal.SettingChange
+	5,  // 17: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
+	6,  // 18: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
+	10, // 19: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
+	12, // 20: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
+	13, // 21: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
+	15, // 22: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
+	33, // 23: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
+	36, // 24: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
+	35, // 25: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
+	16, // 26: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
+	19, // 27: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
+	32, // 28: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
+	18, // 29: sidelog.internal.GroupState.setting_changes:type_name -> sidelog.internal.SettingChange
+	37, // 30: sidelog.internal.GroupState.kept_logs:type_name -> sidelog.v1.KeptLog
+	38, // 31: sidelog.internal.GroupState.leader_history:type_name -> sidelog.v1.LeaderHistory
+	29, // 32: sidelog.internal.GroupState.placement:type_name -> sidelog.v1.Placement
+	17, // 33: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
+	3,  // 34: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
+	3,  // 35: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
+	12, // 36: sidelog.internal.Checkpoint.applied:type_name -> sidelog.internal.Position
+	15, // 37: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
+	30, // 38: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	31, // 39: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	12, // 40: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
+	3,  // 41: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
+	17, // 42: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
+	3,  // 43: sidelog.internal.Snapshot.latest_group:type_name -> sidelog.internal.Descriptor
+	21, // 44: sidelog.internal.SnapshotPiece.keys:type_name -> sidelog.internal.KeyRecord
+	16, // 45: sidelog.internal.SnapshotPiece.producers:type_name -> sidelog.internal.ProducerState
+	17, // 46: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
+	3,  // 47: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
+	26, // 48: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
+	29, // 49: sidelog.internal.ReplicaSummary.placement:type_name -> sidelog.v1.Placement
+	0,  // 50: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
+	28, // 51: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }
@@ -3301,6 +3355,7 @@ func file_internal_pb_storage_proto_init() {
 		(*Command_KeepProducerCount)(nil),
 		(*Command_MinDeletionVersion)(nil),
 		(*Command_AddImportId)(nil),
+		(*Command_SetPlacement)(nil),
 	}
 	file_internal_pb_storage_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_pb_storage_proto_msgTypes[15].OneofWrappers = []any{}

@@ -52,6 +52,7 @@ func (m *Descriptor) CloneVT() *Descriptor {
 	r.Index = m.Index
 	r.DemotedStoreId = m.DemotedStoreId
 	r.IssuerToken = m.IssuerToken
+	r.InitialPlacement = m.InitialPlacement
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -400,6 +401,15 @@ func (m *Command_AddImportId) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_SetPlacement) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_SetPlacement)(nil)
+	}
+	r := new(Command_SetPlacement)
+	r.SetPlacement = m.SetPlacement
+	return r
+}
+
 func (m *Entry) CloneVT() *Entry {
 	if m == nil {
 		return (*Entry)(nil)
@@ -649,6 +659,10 @@ func (m *GroupState) CloneVT() *GroupState {
 			r.LeaderHistory = proto.Clone(rhs).(*api.LeaderHistory)
 		}
 	}
+	if rhs := m.Placement; rhs != nil {
+		tmpVal := *rhs
+		r.Placement = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -878,6 +892,7 @@ func (m *ReplicaSummary) CloneVT() *ReplicaSummary {
 	r.WithholdsVote = m.WithholdsVote
 	r.IsRetired = m.IsRetired
 	r.Epoch = m.Epoch
+	r.Placement = m.Placement
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]*MemberProblem, len(rhs))
 		for k, v := range rhs {
@@ -1042,6 +1057,9 @@ func (this *Descriptor) EqualVT(that *Descriptor) bool {
 		}
 	}
 	if this.IssuerToken != that.IssuerToken {
+		return false
+	}
+	if this.InitialPlacement != that.InitialPlacement {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1568,6 +1586,23 @@ func (this *Command_AddImportId) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
+func (this *Command_SetPlacement) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_SetPlacement)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.SetPlacement != that.SetPlacement {
+		return false
+	}
+	return true
+}
+
 func (this *Entry) EqualVT(that *Entry) bool {
 	if this == that {
 		return true
@@ -1959,6 +1994,9 @@ func (this *GroupState) EqualVT(that *GroupState) bool {
 		return false
 	}
 	if this.KeptCommittedOffset != that.KeptCommittedOffset {
+		return false
+	}
+	if p, q := this.Placement, that.Placement; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if len(this.KeptLogs) != len(that.KeptLogs) {
@@ -2361,6 +2399,9 @@ func (this *ReplicaSummary) EqualVT(that *ReplicaSummary) bool {
 	if this.IsRetired != that.IsRetired {
 		return false
 	}
+	if this.Placement != that.Placement {
+		return false
+	}
 	if this.Epoch != that.Epoch {
 		return false
 	}
@@ -2570,6 +2611,13 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InitialPlacement != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialPlacement))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.IssuerToken != 0 {
 		i -= 8
@@ -3411,6 +3459,20 @@ func (m *Command_AddImportId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_SetPlacement) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SetPlacement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SetPlacement))
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0xc0
+	return len(dAtA) - i, nil
+}
 func (m *Entry) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3898,6 +3960,13 @@ func (m *GroupState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xe2
 		}
+	}
+	if m.Placement != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Placement))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.KeptCommittedOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptCommittedOffset))
@@ -4729,6 +4798,13 @@ func (m *ReplicaSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.Placement != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Placement))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.IsRetired {
 		i--
 		if m.IsRetired {
@@ -5149,6 +5225,9 @@ func (m *Descriptor) SizeVT() (n int) {
 	if m.IssuerToken != 0 {
 		n += 10
 	}
+	if m.InitialPlacement != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InitialPlacement))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5508,6 +5587,15 @@ func (m *Command_AddImportId) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_SetPlacement) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.SetPlacement))
+	return n
+}
 func (m *Entry) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5801,6 +5889,9 @@ func (m *GroupState) SizeVT() (n int) {
 	}
 	if m.KeptCommittedOffset != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeptCommittedOffset))
+	}
+	if m.Placement != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.Placement))
 	}
 	if len(m.KeptLogs) > 0 {
 		for _, e := range m.KeptLogs {
@@ -6124,6 +6215,9 @@ func (m *ReplicaSummary) SizeVT() (n int) {
 	}
 	if m.IsRetired {
 		n += 3
+	}
+	if m.Placement != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Placement))
 	}
 	if m.Epoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
@@ -6561,6 +6655,25 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IssuerToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialPlacement", wireType)
+			}
+			m.InitialPlacement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InitialPlacement |= api.Placement(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8180,6 +8293,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FenceOffset = &v
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetPlacement", wireType)
+			}
+			var v api.Placement
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= api.Placement(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_SetPlacement{SetPlacement: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9874,6 +10007,26 @@ func (m *GroupState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Placement", wireType)
+			}
+			var v api.Placement
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= api.Placement(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Placement = &v
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptLogs", wireType)
@@ -11839,6 +11992,25 @@ func (m *ReplicaSummary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRetired = bool(v != 0)
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Placement", wireType)
+			}
+			m.Placement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Placement |= api.Placement(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
@@ -12681,6 +12853,25 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.IssuerToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialPlacement", wireType)
+			}
+			m.InitialPlacement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InitialPlacement |= api.Placement(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14293,6 +14484,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FenceOffset = &v
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetPlacement", wireType)
+			}
+			var v api.Placement
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= api.Placement(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Command_SetPlacement{SetPlacement: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15987,6 +16198,26 @@ func (m *GroupState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Placement", wireType)
+			}
+			var v api.Placement
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= api.Placement(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Placement = &v
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeptLogs", wireType)
@@ -17951,6 +18182,25 @@ func (m *ReplicaSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsRetired = bool(v != 0)
+		case 49:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Placement", wireType)
+			}
+			m.Placement = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Placement |= api.Placement(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)

@@ -21,6 +21,7 @@ type Node interface {
 	ClusterID() uint64
 	SetClusterID(clusterID uint64) error
 	GetClusterVersion() uint32
+	RequireClusterVersion(version uint32, feature string) error
 	RaiseClusterVersion(required, active uint32) error
 	FormerStoreIDs() []uint64
 	DiscardFormerStore(storeID uint64, keepGroupIDs []uint64) error

@@ -28,6 +28,7 @@ type replicaState struct {
 	replicaID, configIndex         uint64
 	leaderTerm, leaderEpoch        uint64 // 0 on a follower
 	isDeleted, isDamaged, isHalted bool
+	placement                      api.Placement
 }
 
 type trackedReplica struct {
@@ -106,7 +107,7 @@ func (t *replicaTracker) scan(status *api.NodeStatus, replicas []*pb.ReplicaSumm
 // buildReport returns nil if the replica has not changed enough and force is not set.
 func (r *trackedReplica) buildReport(replica *pb.ReplicaSummary, isLeader, force bool) *metapb.ReplicaReport {
 	state := replicaState{replicaID: replica.ReplicaId, configIndex: replica.Group.GetIndex(), isDeleted: replica.Deleted, isDamaged: replica.DamagedFileCount > 0}
-	state.isHalted = replica.HaltCause != ""
+	state.isHalted, state.placement = replica.HaltCause != "", replica.Placement
 	var load, sizeBytes uint64
 	if isLeader {
 		state.leaderTerm, state.leaderEpoch, load, sizeBytes = replica.Term, replica.Epoch, uint64(r.load), replica.InlineBytes+replica.SideBytes

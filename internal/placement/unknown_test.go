@@ -94,7 +94,9 @@ func TestCreationWaitsForUnknownNodes(t *testing.T) {
 		}
 		l := &leader{service: s, ctx: t.Context(), controller: controller, roundDone: make(chan struct{})}
 		route, result := &api.Route{Group: "g"}, make(chan error, 1)
-		go func() { result <- l.createChunk(t.Context(), []*api.Route{route}, 3) }()
+		go func() {
+			result <- l.createChunk(t.Context(), []*api.Route{route}, &api.CreateGroupsRequest{ReplicaCount: 3})
+		}()
 		synctest.Wait()
 		require.Nil(t, route.Error)
 

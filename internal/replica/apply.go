@@ -131,8 +131,8 @@ func (r *replica) applyEntry(entry *logstore.Entry) {
 		} else if entry.Body.Command != nil {
 			// The clone does not keep the entry's memory alive.
 			applyCommand(&r.state, entry.Body.Command.CloneVT(), entry.Index)
-			if r.leader != nil && entry.Body.Command.GetFence() != nil {
-				r.set.totals.HealthChangeCount++
+			if command := entry.Body.Command; r.leader != nil && (command.GetFence() != nil || command.SettingChange.GetCursor() == placementSetting) {
+				r.set.totals.HealthChangeCount++ // It makes the node report the new value.
 			}
 		}
 	}

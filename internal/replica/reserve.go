@@ -21,7 +21,7 @@ func (s *sequencer) checkReserve(command *pb.Command) *api.Error {
 // mayUseReserve reports whether command can lead to a truncation, or cannot be repeated.
 func (s *sequencer) mayUseReserve(command *pb.Command) bool {
 	switch kind := command.Kind.(type) {
-	case *pb.Command_Fence:
+	case *pb.Command_Fence, *pb.Command_SetPlacement:
 		return false
 	case *pb.Command_SetCursor:
 		return s.freesConsumedRecords(kind.SetCursor)

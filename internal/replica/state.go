@@ -103,6 +103,8 @@ func applyCommand(state *groupState, command *pb.Command, index uint64) {
 		if index > state.RetentionSuspensionIndex {
 			state.RetentionSuspensionIndex = 0
 		}
+	case *pb.Command_SetPlacement:
+		state.Placement = new(kind.SetPlacement)
 	case *pb.Command_KeepProducerCount:
 		state.trimProducers(kind.KeepProducerCount)
 	case *pb.Command_MinDeletionVersion:

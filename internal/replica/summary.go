@@ -12,7 +12,7 @@ import (
 type Totals struct {
 	logstore.Size
 	ReplicaCount, LeaderCount, HaltedCount uint64
-	// HealthChangeCount counts the changes in the leaders' verdicts on their members, and in their writer epochs. It never falls.
+	// HealthChangeCount counts the changes in the leaders' verdicts on their members, and in their writer epochs and placements. It never falls.
 	HealthChangeCount uint64
 	// LeaderCostBytes is the cost of the entries that replicas have applied as leaders. It never falls.
 	LeaderCostBytes uint64
@@ -109,7 +109,7 @@ func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 	summary.FirstIndex, summary.AppliedIndex = r.log.GetBase().Index+1, r.applied.Index
 	summary.InlineBytes, summary.SideBytes, summary.SideFileCount = size.InlineBytes, size.SideBytes, size.SideFileCount
 	summary.NextOffset, summary.TotalSideBytes, summary.Deleted = r.applied.NextOffset, r.applied.SideBytes, r.state.Deleted
-	summary.Epoch = r.state.Epoch
+	summary.Epoch, summary.Placement = r.state.Epoch, summary.Group.GetPlacement(r.state.Placement)
 	last := r.log.GetLast()
 	summary.FirstOffset, summary.LastIndex, summary.LastTerm, summary.LastNextOffset = r.log.GetFirstOffset(), last.Index, last.Term, last.NextOffset
 	if r.leader != nil {

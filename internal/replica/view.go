@@ -43,6 +43,7 @@ type View struct {
 	HasRetentionSuspension bool
 	SettingVersion         uint64
 	KeyCount               uint64
+	Placement              api.Placement
 	// These are as in api.ListKeysResponse.
 	OriginalGroupID uint64
 	KeptLogs        []*api.KeptLog
@@ -64,7 +65,8 @@ func (r *replica) makeView() *View {
 		Retention: r.getRetention(state), UsesDefaultRetention: state.Retention == nil, OriginalGroupID: state.OriginalGroupId,
 		KeptLogs: state.ListKeptLogs(), StateNextOffset: state.NextOffset, IsRetentionSuspended: r.isRetentionSuspended(), LeaderHistory: state.LeaderHistory,
 		SettingVersion: ComputeVersionBase(r.log.GroupID()) + getSettingVersion(state), HasRetentionSuspension: state.RetentionSuspensionIndex != 0,
-		KeyCount: state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.members.computeTimeBounds(r.set.Host), Recent: r.set.recent.findEntries(r),
+		Placement: r.getDescriptor().GetPlacement(state.Placement),
+		KeyCount:  state.KeyCount, TimeUnixMs: state.TimeUnixMs, Now: r.members.computeTimeBounds(r.set.Host), Recent: r.set.recent.findEntries(r),
 	}
 }
 

@@ -151,8 +151,14 @@ func (s routeWatchStream) RecvMsg(request any) error {
 
 // authorizeCreation lets a writer's import supersede the earlier deletions of its groups.
 func authorizeCreation(caller *session, request any) error {
-	if creation, _ := request.(*api.CreateGroupsRequest); creation.GetExistingOnly() {
+	creation, _ := request.(*api.CreateGroupsRequest)
+	if creation.GetExistingOnly() {
 		return requireOnGroups(security.RoleWrite)(caller, request)
+	}
+	if creation.GetLike() != "" {
+		if err := caller.authorizeGroup(security.RoleRead, creation.Like); err != nil {
+			return err
+		}
 	}
 	return requireOnGroups(security.RoleAdmin)(caller, request)
 }

@@ -65,6 +65,7 @@ func (s *server) newRouter() http.Handler {
 		"DELETE /v1/groups/{name}/cursors/{cursor}": handleDeleteCursor,
 		"POST /v1/groups/{name}/fence":              handleFence,
 		"POST /v1/groups/{name}/seal":               handleSeal,
+		"PUT /v1/groups/{name}/placement":           handleSetPlacement,
 		"PUT /v1/groups/{name}/retention":           handleSetRetention,
 	} {
 		handle(pattern, s.bindInstance(handler))

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -32,7 +33,7 @@ func handleListGroups(c *call) error {
 }
 
 func handleCreateGroup(c *call) error {
-	request := &api.CreateGroupsRequest{Groups: []string{c.group}}
+	request := &api.CreateGroupsRequest{Groups: []string{c.group}, Like: c.parseString("like"), Placement: c.parsePlacement("auto")}
 	if replicaCount := c.parseOptionalUint("replicas"); replicaCount != nil {
 		if *replicaCount != 3 && *replicaCount != 5 {
 			c.recordParseError("invalid replicas %d: expected 3 or 5", *replicaCount)
@@ -108,6 +109,20 @@ func handleSetRetention(c *call) error {
 		DropOldest:        c.parseBool("drop_oldest"),
 		MaxAgeMs:          c.parseUint("max_age_ms"),
 	}}})
+}
+
+func handleSetPlacement(c *call) error {
+	request := &api.CommandRequest{Command: &api.CommandRequest_SetPlacement{SetPlacement: c.parsePlacement("")}}
+	request.SettingVersion = c.parseOptionalUint("setting_version")
+	return c.executeCommand(request)
+}
+
+func (c *call) parsePlacement(defaultLabel string) api.Placement {
+	placement, err := api.ParsePlacement(cmp.Or(c.parseString("placement"), defaultLabel))
+	if err != nil {
+		c.recordParseError("%s", api.AsError(err).Message)
+	}
+	return placement
 }
 
 func (c *call) executeCommand(request *api.CommandRequest) error {

@@ -129,7 +129,7 @@ func encodeGroupStatus(status *api.GroupStatus) object {
 		"group": status.Group, "group_id": status.GroupId,
 		"first_offset": status.FirstOffset, "next_offset": status.NextOffset,
 		"leader": status.Leader, "replicas": encodeAddresses(status.Replicas), "learners": encodeAddresses(status.Learners),
-		"term": status.Term, "epoch": status.Epoch, "sealed": status.Sealed,
+		"term": status.Term, "epoch": status.Epoch, "sealed": status.Sealed, "placement": status.Placement.Label(),
 		"log_size_bytes": status.LogSizeBytes, "inline_bytes": status.InlineBytes,
 		"side_bytes": status.SideBytes, "side_file_count": status.SideFileCount,
 		"uncommitted_log_size_bytes": status.UncommittedLogSizeBytes, "uncommitted_inline_bytes": status.UncommittedInlineBytes,

@@ -133,9 +133,9 @@ func (b balancer) CanReceive(storeID uint64, improvesSpread bool) bool {
 func (b balancer) CanMove(groupID uint64, improvesSpread bool) bool {
 	g := b.groups[groupID]
 	if improvesSpread {
-		return b.isStable(g)
+		return !g.isManual() && b.isStable(g)
 	}
-	return b.isMovable(g) && !b.isHot(g)
+	return !g.isManual() && b.isMovable(g) && !b.isHot(g)
 }
 
 func (b balancer) Move(groupID uint64, storeIDs []uint64) {
@@ -193,7 +193,7 @@ func (b balancer) balanceLeaderCounts() {
 		return receiver != nil && leader.weighLeaderCount(0)-receiver.weighLeaderCount(1) > tolerance && receivedCounts[receiver] < quota && b.isStable(g)
 	}
 	for g := range b.selectGroups(hasReceiver) {
-		if receiver := b.findColdReceiver(g); b.fitsWriteLoad(g, receiver) && b.fitsLeaderLoad(g, receiver) && b.CanMove(g.id, false) {
+		if receiver := b.findColdReceiver(g); b.fitsWriteLoad(g, receiver) && b.fitsLeaderLoad(g, receiver) && b.isMovable(g) && !b.isHot(g) {
 			receivedCounts[receiver]++
 			b.transferLeader(g, receiver)
 		}
@@ -266,7 +266,7 @@ func (b balancer) shedReplica(s *store) {
 	var bestGroup *group
 	bestGain := int64(s.replicaLoad / 20)
 	for g := range b.selectGroups(func(g *group) bool { return g.isWritten() && slices.Contains(g.target, s.record.Id) }) {
-		if g.id == catalog.MetaGroupID || slices.Contains(g.target, coolest.record.Id) {
+		if g.id == catalog.MetaGroupID || g.isManual() || slices.Contains(g.target, coolest.record.Id) {
 			continue
 		}
 		if gain := computeGain(g.load, s.replicaLoad, coolest.replicaLoad); gain > bestGain && b.FitsDisk(g.id, coolest.record.Id, false) && b.isMovable(g) {

@@ -61,6 +61,8 @@ type group struct {
 	observed            observation
 	// Balancing leaves the group alone until pinDeadline, which an operator's move sets.
 	pinDeadline time.Time
+	// placement is as the leader has reported it.
+	placement api.Placement
 	// requestedLeader is the receiver of the last MoveLeader, or 0.
 	requestedLeader uint64
 	// nextTransferTime is the earliest time of the next leadership transfer for write load.
@@ -301,7 +303,7 @@ func (c *Controller) sweep() {
 }
 
 func (c *Controller) initializeGroup(g *group, config *pb.Descriptor, target []uint64) {
-	g.id, g.config, g.target, g.isRecorded = config.GroupId, config, target, true
+	g.id, g.config, g.target, g.isRecorded, g.placement = config.GroupId, config, target, true, config.InitialPlacement
 	c.refreshGroup(g)
 	c.groups[g.id], c.individuals = g, append(c.individuals, g)
 }

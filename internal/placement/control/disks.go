@@ -252,10 +252,10 @@ func (s *store) canRelieve(donor *store, sizeBytes uint64) bool {
 		(s.getUtilization(sizeBytes) <= donor.getUtilization(0)-fillingEndMargin || (donor.blocksImports() && hasMoreSpace))
 }
 
-// canLeave is isMovable, except that low space overrides a pin, and that donor's replica may lag. If it
-// does, so may those on other stores that lack space: the removal of an unhealthy voter does not wait for them (I12).
+// canLeave is isMovable, except that low space overrides a pin and a refusal of payloads a manual placement, and that donor's replica may lag.
+// If it does, so may those on other stores that lack space: the removal of an unhealthy voter does not wait for them (I12).
 func (b balancer) canLeave(g *group, donor *store) bool {
-	if g.busy || !g.isSettled() || !b.isLive(g.leader) || (b.isPinned(g) && !donor.disk.isLow) {
+	if g.busy || !g.isSettled() || !b.isLive(g.leader) || (b.isPinned(g) && !donor.disk.isLow) || (g.isManual() && !donor.lacksPayloadSpace()) {
 		return false
 	}
 	verdict := b.health.judgeGroup(g)

@@ -145,6 +145,9 @@ func (c *Controller) observeReplica(s *store, replica *pb.ReplicaSummary) *group
 	g.observeHolder(s.record.Id)
 	if replica.LeaderStoreId == s.record.Id {
 		g.sizeBytes = replica.InlineBytes + replica.SideBytes
+		if replica.Term >= g.term {
+			g.placement = replica.Placement
+		}
 	}
 	// Until its first election ends, a new group's leader is the member chosen to campaign.
 	hasSteppedDown := g.leader == s.record.Id && g.campaignDeadline.IsZero()

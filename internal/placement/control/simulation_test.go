@@ -26,6 +26,7 @@ type simulatedGroup struct {
 	load, sizeBytes uint64
 	recordRate      uint64
 	deleted         bool
+	placement       api.Placement
 	isCopyStuck     bool // no learner catches up
 	problems        []*pb.MemberProblem
 	// undetectedDamage lists the stores whose replica fails a check.
@@ -142,7 +143,7 @@ func (s *simulation) replicate(group *simulatedGroup) {
 		if node.isUp && node.tombstones[groupID] < member.ReplicaId && (group.leader != 0 || node.replicas[groupID] != nil) {
 			node.replicas[groupID] = &pb.ReplicaSummary{
 				Group: group.config, ReplicaId: member.ReplicaId, LeaderStoreId: group.leader, Term: group.term,
-				Deleted: group.deleted, SideBytes: group.sizeBytes, Problems: group.problems,
+				Deleted: group.deleted, SideBytes: group.sizeBytes, Problems: group.problems, Placement: group.placement,
 			}
 			node.changed[groupID] = true
 		}

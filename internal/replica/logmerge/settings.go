@@ -28,6 +28,8 @@ func getSettingName(command *pb.Command) string {
 		return "cursor " + kind.DeleteCursor
 	case *pb.Command_SetRetention:
 		return "retention"
+	case *pb.Command_SetPlacement:
+		return "placement"
 	case *pb.Command_Fence:
 		return "epoch"
 	case *pb.Command_Seal:
