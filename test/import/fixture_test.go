@@ -44,7 +44,7 @@ func runTests(t *testing.T, sh clitest.Shell, tests map[string]func(fixture)) {
 	for name, test := range tests {
 		for storage, sizeBytes := range map[string]int{"inline": 10, "sideloaded": api.SideloadThresholdBytes} {
 			t.Run(name+"/"+storage, func(t *testing.T) {
-				t.Parallel()
+				devtest.RunInParallel(t)
 				test(newFixture(t, sh, sizeBytes))
 			})
 		}

@@ -19,7 +19,7 @@ import (
 )
 
 func TestIdentity(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	runTests(t, sh, map[string]func(fixture){
 		"RerunByAnySpelling":            testRerunByAnySpelling,
@@ -277,7 +277,7 @@ func testConcurrentRuns(f fixture) {
 
 // Small files are pipelined, so the node reuses a message's buffer while its files are still queued.
 func TestImportOfManySmallFilesIsRepeatable(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	const fileCount = 2000
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	f := newFixture(t, sh, 1)
@@ -291,7 +291,7 @@ func TestImportOfManySmallFilesIsRepeatable(t *testing.T) {
 }
 
 func TestClientRefusesTwoFilesWithOneName(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	f := newFixture(t, sh, 1)
 	var files []client.ImportFile
@@ -305,7 +305,7 @@ func TestClientRefusesTwoFilesWithOneName(t *testing.T) {
 
 // TestIdentityLimits fixes the result of each history whose lists and records equal those of an ordinary one.
 func TestIdentityLimits(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	runTests(t, sh, map[string]func(fixture){
 		"OtherFileAtSavedPath": func(f fixture) {

@@ -18,7 +18,7 @@ import (
 )
 
 func TestJob(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	runTests(t, sh, map[string]func(fixture){
 		"KeepGoing": testKeepGoing,
@@ -77,7 +77,7 @@ func testShards(f fixture) {
 }
 
 func TestImportOutlastsGroupsWithoutMajority(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	testOutlastsOutage(t, `^unavailable refused .*no reachable majority, because 2 of its 3 replicas`, func(first, second *devcluster.Node) func() error {
 		require.NoError(t, errors.Join(first.Kill(), second.Pause()))
 		return second.Resume
@@ -86,7 +86,7 @@ func TestImportOutlastsGroupsWithoutMajority(t *testing.T) {
 
 // These nodes answer pings and keep their groups' leaders, so requests neither succeed nor fail.
 func TestImportOutlastsGroupsWithStalledDisks(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	testOutlastsOutage(t, `^(unavailable|timeout) `, func(first, second *devcluster.Node) func() error {
 		setRules := func(rules ...faultfs.Rule) error {
 			faults := faultfs.Faults{Rules: rules}
@@ -150,7 +150,7 @@ func testOutlastsOutage(t *testing.T, failurePattern string, startFault func(fir
 }
 
 func TestImportSendsNoCreationWithoutTheMetaGroup(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, cluster := clitest.StartCluster(t, devcluster.Config{})
 	sh.Run("group", "create", "g")
 	for _, node := range cluster.Nodes {

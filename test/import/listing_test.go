@@ -17,11 +17,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/clitest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 func TestListing(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	runTests(t, sh, map[string]func(fixture){
 		"ParentOfLink":      testParentOfLink,

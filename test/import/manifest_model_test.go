@@ -11,16 +11,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/clitest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 // This test adds to jobModel: renames, imports without a job ID, sha256 and id columns, a concurrent importer, dry runs and reruns.
 func TestRandomManifestsSaveEachVersionOnce(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	for seed := range uint64(12) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
+			devtest.RunInParallel(t)
 			m := &jobModel{fixture: newFixture(t, sh, []int{10, 256 << 10}[seed%2]), random: rand.New(rand.NewPCG(seed, 1))}
 			for range 10 {
 				for range 3 {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/clitest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
@@ -33,11 +34,11 @@ type jobModel struct {
 }
 
 func TestRandomJobSavesEachVersionOnce(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
+			devtest.RunInParallel(t)
 			m := &jobModel{fixture: newFixture(t, sh, []int{10, 256 << 10}[seed%2]), random: rand.New(rand.NewPCG(seed, 0))}
 			for range 15 {
 				for range 3 {

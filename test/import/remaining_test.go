@@ -14,11 +14,12 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/clitest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 func TestRemaining(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	runTests(t, sh, map[string]func(fixture){
 		"KeepsIdentity":                 testKeepsIdentity,
@@ -320,7 +321,7 @@ func testAbsentMovedFileStaysAmbiguous(f fixture) {
 	f.followAdvice(sameFilesAdvice, "AA", "import", "--manifest=left.csv", "--remaining=left.csv")
 }
 func TestRemainingShrinksDuringTheImport(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	f := newFixture(t, sh, api.SideloadThresholdBytes)
 	f.writeFiles("m0/p=A", "m1/p=A", "m2/p=A")
@@ -339,7 +340,7 @@ func TestRemainingShrinksDuringTheImport(t *testing.T) {
 }
 
 func TestRemainingAfterSavedDirectoryWasAbsent(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	f := newFixture(t, sh, 10)
 	f.writeFiles("m0/p=A", "m1/p=A", "m2/p=A")
@@ -363,7 +364,7 @@ func TestRemainingAfterSavedDirectoryWasAbsent(t *testing.T) {
 }
 
 func TestRemainingKeepsInputFiles(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	f := newFixture(t, sh, 10)
 	f.writeFiles("in/p=A", "in/q=B")
@@ -397,7 +398,7 @@ func TestRemainingKeepsInputFiles(t *testing.T) {
 }
 
 func TestRemainingKeepsInputsOfOtherShardsAndIsNeverImported(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	f := newFixture(t, sh, 10)
 	f.writeFiles("a=A", "b=B")

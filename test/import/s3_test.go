@@ -72,7 +72,7 @@ func (s objectServer) putObject(key, data string) {
 }
 
 func TestImportFromS3(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	server := startObjectServer(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	sh.Environment = server.environment

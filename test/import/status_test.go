@@ -23,7 +23,7 @@ import (
 )
 
 func TestStatus(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	runTests(t, sh, map[string]func(fixture){
 		"Counts":                    testCounts,

@@ -72,10 +72,10 @@ func (f fixture) appendLines(lineCount int) {
 }
 
 func TestRecordsOfEachReleasePreventDuplicates(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	for index, release := range []string{devtest.FirstRelease, devtest.SecondRelease, devtest.ThirdRelease, devtest.FourthRelease} {
 		t.Run(release, func(t *testing.T) {
-			t.Parallel()
+			devtest.RunInParallel(t)
 			version, c := index+1, startReleasedCluster(t, release)
 			f, released := c.current, c.released
 			f.writeFiles("mon/p=A", "tue/p=B", "wed/p=A", "night/sub/q=C", "new/r=D", "spark/_SUCCESS=", "spark/_committed_1=M", "spark/part-0=S", "named=N")
@@ -139,7 +139,7 @@ func TestRecordsOfEachReleasePreventDuplicates(t *testing.T) {
 }
 
 func TestImportsResumeAcrossRollingUpgrade(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	c := startReleasedCluster(t, devtest.FourthRelease)
 	f, released := c.current, c.released
 	f.writeFiles("m0/p=A", "m1/p=A", "m3/p=C", "new=D", "latest=E")
@@ -173,7 +173,7 @@ func TestImportsResumeAcrossRollingUpgrade(t *testing.T) {
 }
 
 func TestPreviousImporterSavesNoRenamedFileAgain(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	c := startReleasedCluster(t, devtest.FourthRelease)
 	released := c.released
 	released.writeFiles("before=A", "after=B")

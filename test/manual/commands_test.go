@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/milvale/sidelog/internal/testing/clitest"
+	"github.com/milvale/sidelog/internal/testing/devtest"
 )
 
 var (
@@ -69,7 +70,7 @@ func (h commandHelp) checkArguments(t *testing.T, pageName, arguments string) {
 }
 
 func TestCommandsAndFlagsExist(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	help, invocationCount := readHelp(clitest.Shell{T: t}), 0
 	for name, page := range readFiles(t, ".md") {
 		if name != "README.md" && !strings.HasPrefix(name, "docs/") {

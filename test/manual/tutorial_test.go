@@ -15,7 +15,7 @@ import (
 
 // The tutorial is one shell session. A console block also states the standard output of its commands.
 func TestTutorialRunsAsWritten(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	if _, err := exec.LookPath("jq"); err != nil {
 		devtest.SkipUnlessCI(t, "the tutorial needs jq: %v", err)
 	}
@@ -34,7 +34,7 @@ func TestTutorialRunsAsWritten(t *testing.T) {
 			}
 		}
 	}
-	output := runScript(clitest.Shell{T: t}, script.String()+"wait", "--base-port 7400", "--base-port 0")
+	output := clitest.Shell{T: t}.RunScript(script.String()+"wait", "--base-port 7400", "--base-port 0")
 	require.Equal(t, expectedTranscript.String(), clitest.ReadFile(t, transcriptPath))
 	require.Regexp(t, `side files +9\n`, output)
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func TestBackupCommandsOfThePreviousRelease(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	current, cluster := clitest.StartCluster(t, devcluster.Config{})
 	previous, logClient := current, devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
 	previous.Binary = devtest.BuildRelease(t, devtest.FourthRelease)
@@ -42,7 +42,7 @@ func TestBackupCommandsOfThePreviousRelease(t *testing.T) {
 }
 
 func TestBackupAndRestoreRefuseAClusterBelowVersion4(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, released, _ := startRelease(t, devtest.ThirdRelease)
 	directory := t.TempDir()
 	released.Run("group", "create", "g")
@@ -52,7 +52,7 @@ func TestBackupAndRestoreRefuseAClusterBelowVersion4(t *testing.T) {
 }
 
 func TestBackupConfirmsTheDeletionOfAGroupFromBeforeTheUpgrade(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, cluster := clitest.StartCluster(t, devcluster.Config{Binary: devtest.BuildRelease(t, devtest.ThirdRelease)})
 	directory := t.TempDir()
 	sh.Run("group", "create", "deleted", "kept")

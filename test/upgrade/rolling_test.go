@@ -77,7 +77,7 @@ func (w *keyedWriter) writeRecords(ctx context.Context, isStopping *atomic.Bool)
 }
 
 func TestPreviousReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, released, cluster := startRelease(t, devtest.FourthRelease)
 	oldBinary, newBinary := released.Binary, devtest.GetBinary(t)
 
@@ -180,14 +180,14 @@ func TestPreviousReleaseUpgradesOneNodeAtATimeUnderLoad(t *testing.T) {
 }
 
 func TestMixedNodesFoundAndJoinAClusterAtVersion4(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	oldBinary, newBinary := devtest.BuildRelease(t, devtest.FourthRelease), devtest.GetBinary(t)
 	for name, binaries := range map[string][]string{
 		"this release initializes":     {newBinary, newBinary, oldBinary, oldBinary},
 		"previous release initializes": {oldBinary, newBinary, newBinary, newBinary},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			devtest.RunInParallel(t)
 			addresses := devtest.ReserveAddresses(t, len(binaries))
 			startNode := func(index int) {
 				sh := clitest.Shell{T: t, Binary: binaries[index]}

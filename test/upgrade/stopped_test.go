@@ -20,10 +20,10 @@ import (
 var releasesBelowVersion4 = []string{devtest.FirstRelease, devtest.SecondRelease, devtest.ThirdRelease}
 
 func TestStoppedClusterOfEachEarlierReleaseUpgrades(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	for _, release := range releasesBelowVersion4 {
 		t.Run(release, func(t *testing.T) {
-			t.Parallel()
+			devtest.RunInParallel(t)
 			sh, released, cluster := startRelease(t, release)
 			records := []string{"first", clitest.GenerateData(1, sideloadedBytes), clitest.GenerateData(2, 10_000)}
 			appendRecords := func(sh clitest.Shell) {
@@ -51,7 +51,7 @@ func TestStoppedClusterOfEachEarlierReleaseUpgrades(t *testing.T) {
 }
 
 func TestCleanlyStoppedMajorityOfTheThirdReleaseServesWithoutTheOtherNode(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, released, cluster := startRelease(t, devtest.ThirdRelease)
 	released.Run("group", "create", "events")
 	released.WithInput("first").Run("append", "events")
@@ -66,10 +66,10 @@ func TestCleanlyStoppedMajorityOfTheThirdReleaseServesWithoutTheOtherNode(t *tes
 }
 
 func TestStartBesideARunningEarlierReleaseIsRefused(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	for index, release := range releasesBelowVersion4 {
 		t.Run(release, func(t *testing.T) {
-			t.Parallel()
+			devtest.RunInParallel(t)
 			_, released, cluster := startRelease(t, release)
 			version, node := uint32(index+1), cluster.Nodes[0]
 			if release == devtest.FirstRelease {
@@ -98,7 +98,7 @@ func TestStartBesideARunningEarlierReleaseIsRefused(t *testing.T) {
 
 // The meta leader of release 9e0eb49 would take version 4 from one report, and then refuse its own nodes.
 func TestNodesOfThisReleaseLeaveAClusterOfTheThirdReleaseUnchanged(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, released, cluster := startRelease(t, devtest.ThirdRelease)
 	waitForClusterVersion(released, 3)
 	released.Run("group", "create", "events")

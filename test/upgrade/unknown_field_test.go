@@ -18,7 +18,7 @@ import (
 
 // The second release stores a retention with an unknown field, and then cannot apply it (I14).
 func TestClusterWithUnknownRetentionFieldsServesAfterTheUpgrade(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, cluster := clitest.StartCluster(t, devcluster.Config{Binary: devtest.BuildRelease(t, devtest.SecondRelease)})
 	sh.Run("group", "create", "events")
 	sh.WithInput("first").Run("append", "events")

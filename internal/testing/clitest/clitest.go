@@ -7,10 +7,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"io"
-	"math/rand/v2"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -29,6 +27,8 @@ const (
 	WaitTimeout = time.Minute
 	// PollInterval is the pause of WaitUntil.
 	PollInterval = 50 * time.Millisecond
+	// SideloadedBytes is the size of a record whose side file spans two chunks.
+	SideloadedBytes = 1<<20 + 12345
 )
 
 // Shell runs the sidelog binary with SIDELOG_ADDR set to the test's own nodes.
@@ -48,6 +48,20 @@ type Shell struct {
 func StartCluster(t *testing.T, config devcluster.Config) (Shell, *devcluster.Cluster) {
 	cluster := devtest.StartCluster(t, config)
 	return Shell{T: t, Addresses: cluster.Addresses()}, cluster
+}
+
+// NewOfflineShell returns a shell whose address is reserved and has no listener.
+func NewOfflineShell(t *testing.T) Shell {
+	return Shell{T: t, Addresses: devtest.ReserveAddresses(t, 1)}
+}
+
+// Via returns a shell that is configured with these nodes only.
+func (s Shell) Via(nodes ...*devcluster.Node) Shell {
+	s.Addresses = nil
+	for _, node := range nodes {
+		s.Addresses = append(s.Addresses, node.Address)
+	}
+	return s
 }
 
 // WithInput returns a Shell whose next command reads input.
@@ -173,28 +187,4 @@ func ReadLine(t *testing.T, reader *bufio.Reader) string {
 	line, err := reader.ReadString('\n')
 	require.NoError(t, err)
 	return strings.TrimSuffix(line, "\n")
-}
-
-// GenerateData returns incompressible bytes that depend only on seed.
-func GenerateData(seed byte, sizeBytes int) string {
-	data := make([]byte, sizeBytes)
-	_, _ = rand.NewChaCha8([32]byte{seed}).Read(data)
-	return string(data)
-}
-
-// WriteFile also creates the directories of name, and returns the path.
-func WriteFile(t *testing.T, directory, name, content string) string {
-	t.Helper()
-	path := filepath.Join(directory, name)
-	require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o755))
-	require.NoError(t, os.WriteFile(path, []byte(content), 0o644))
-	return path
-}
-
-// ReadFile returns the content of a file that must exist.
-func ReadFile(t *testing.T, path string) string {
-	t.Helper()
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
-	return string(content)
 }
