@@ -28,7 +28,9 @@ func makeSalvagedValue(index int) []byte {
 // listSalvageLosses writes the values to Pebble, passes its file with that suffix to damage, and returns the indexes that a salvage lacks.
 func listSalvageLosses(t *testing.T, suffix string, damage func(content []byte)) (lostIndexes []int) {
 	fs := vfs.NewMem()
-	db, err := pebble.Open("lost", &pebble.Options{FS: fs, FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 16 << 20})
+	options := &pebble.Options{FS: fs, FormatMajorVersion: pebble.FormatValueSeparation, MemTableSize: 16 << 20}
+	options.Levels[0].Compression = getTableCompression
+	db, err := pebble.Open("lost", options)
 	require.NoError(t, err)
 	// Pebble's first memtables are small.
 	for range 6 {
