@@ -64,7 +64,7 @@ func (d *Directory) openCopy(saved *backuppb.GroupCopy, reportProgress func()) (
 	if err != nil {
 		return nil, err
 	}
-	// A binary of format 1 may have replaced the copy since a manifest referred to it.
+	// A binary of format 1 may have replaced the copy since a generation file referred to it.
 	r.dataPath, r.saved = d.joinPath(name), &backuppb.GroupCopy{Status: r.format1Log.status, LacksKeys: true}
 	return r, nil
 }

@@ -139,9 +139,9 @@ func FuzzDamagedFile(f *testing.F) {
 
 // FuzzFileContent gives arbitrary content a valid checksum. Reading it must neither panic nor leave the directory.
 func FuzzFileContent(f *testing.F) {
-	const manifestName, logName = "_generations/00000001.generation", "events/" + format1LogName
+	const generationFileName, logName = "_generations/00000001.generation", "events/" + format1LogName
 	format1, format2 := readArchive(f, archivePaths[0]), readArchive(f, archivePaths[1])
-	suffixes := []string{manifestName, logName, segmentSuffix, keyFileSuffix}
+	suffixes := []string{generationFileName, logName, segmentSuffix, keyFileSuffix}
 	for kind, suffix := range suffixes {
 		for _, files := range []map[string][]byte{format1, format2} {
 			for name, content := range files {
@@ -154,8 +154,8 @@ func FuzzFileContent(f *testing.F) {
 		}
 	}
 	// A copy without a status, and a copy of format 1 in the directory "../x".
-	f.Add(uint8(0), []byte(manifestFormatLine+"\x08\x01\x22\x02\x10\x01"))
-	f.Add(uint8(0), []byte(manifestFormatLine+"\x08\x01\x22\x08\x0a\x06\x0a\x04../x"))
+	f.Add(uint8(0), []byte(generationFileFormatLine+"\x08\x01\x22\x02\x10\x01"))
+	f.Add(uint8(0), []byte(generationFileFormatLine+"\x08\x01\x22\x08\x0a\x06\x0a\x04../x"))
 	f.Fuzz(func(t *testing.T, kind uint8, content []byte) {
 		suffix, digest, files := suffixes[int(kind)%len(suffixes)], api.ComputeDigest(content), format2
 		if suffix == logName {

@@ -2,7 +2,7 @@
 //
 // A backup directory belongs to one cluster:
 //
-//	_generations/<number>.generation            the manifest of one run
+//	_generations/<number>.generation            the file of one run
 //	_generations/<digest of a name>.lost        marks a group that a rollback has lost
 //	_data/<group ID>/<digest>.records           up to 4 MiB of consecutive records
 //	_data/<group ID>/<digest>.keys              consecutive key records
@@ -13,9 +13,9 @@
 // file is named after its content, so generations share it and a second write
 // can only repair it.
 //
-// The write order is the node's own. Data files are durable before a manifest
+// The write order is the node's own. Data files are durable before a generation file
 // refers to them (I1), and are removed only after the removal of every such
-// manifest is durable (I2). A run that fails at any point therefore leaves the
+// generation file is durable (I2). A run that fails at any point therefore leaves the
 // earlier generations whole, and at most unreferenced files.
 package backup
 

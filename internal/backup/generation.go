@@ -15,10 +15,10 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 )
 
-// A manifest is manifestFormatLine, a backuppb.Generation, and the XXH3-128 of both.
-const manifestFormatLine = "sidelog backup 2\n"
+// A generation file is generationFileFormatLine, a backuppb.Generation, and the XXH3-128 of both.
+const generationFileFormatLine = "sidelog backup 2\n"
 
-var manifestNamePattern = regexp.MustCompile(`^([0-9]{8,18})\.generation$`)
+var generationFileNamePattern = regexp.MustCompile(`^([0-9]{8,18})\.generation$`)
 
 // GenerationSummary describes one generation.
 type GenerationSummary struct {
@@ -85,7 +85,7 @@ func (d *Directory) ListGroups(number uint64) ([]Summary, error) {
 	return summaries, err
 }
 
-func (d *Directory) getManifestPath(number uint64) string {
+func (d *Directory) getGenerationFilePath(number uint64) string {
 	return d.joinPath(generationsDirectory, fmt.Sprintf("%08d.generation", number))
 }
 
@@ -98,7 +98,7 @@ func (d *Directory) listGenerationNumbers() (numbers []uint64, err error) {
 	}
 	names, err := d.listOptionalDirectory(d.joinPath(generationsDirectory))
 	for _, name := range names {
-		if match := manifestNamePattern.FindStringSubmatch(name); match != nil {
+		if match := generationFileNamePattern.FindStringSubmatch(name); match != nil {
 			number, _ := strconv.ParseUint(match[1], 10, 64) // The pattern bounds it.
 			numbers = append(numbers, number)
 		}
@@ -122,30 +122,30 @@ func (d *Directory) checkGenerationExists(numbers []uint64, number uint64) error
 	return nil
 }
 
-// errNewerFormat marks an intact manifest that only a later release understands.
+// errNewerFormat marks an intact generation file that only a later release understands.
 var errNewerFormat = errors.New("a later release wrote it")
 
-// errUnreadableManifest marks a failed read, which is no evidence of damage.
-var errUnreadableManifest = errors.New("a manifest is unreadable; if that persists, delete the file, which loses the copies that only it lists")
+// errUnreadableGenerationFile marks a failed read, which is no evidence of damage.
+var errUnreadableGenerationFile = errors.New("a generation file is unreadable; if that persists, delete the file, which loses the copies that only it lists")
 
 func (d *Directory) readGeneration(number uint64) (*backuppb.Generation, error) {
 	if number == format1Generation {
 		return d.readFormat1Generation()
 	}
-	return d.readManifest(d.getManifestPath(number), number)
+	return d.readGenerationFile(d.getGenerationFilePath(number), number)
 }
 
-func (d *Directory) readManifest(path string, number uint64) (*backuppb.Generation, error) {
+func (d *Directory) readGenerationFile(path string, number uint64) (*backuppb.Generation, error) {
 	content, err := d.readFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errUnreadableManifest, err)
+		return nil, fmt.Errorf("%w: %w", errUnreadableGenerationFile, err)
 	}
 	bodyBytes := max(len(content)-api.DigestBytes, 0)
 	if err := compareDigests(path, api.ComputeDigest(content[:bodyBytes]), content[bodyBytes:]); err != nil {
 		return nil, err
 	}
 	generation := &backuppb.Generation{}
-	body, hasFormatLine := bytes.CutPrefix(content[:bodyBytes], []byte(manifestFormatLine))
+	body, hasFormatLine := bytes.CutPrefix(content[:bodyBytes], []byte(generationFileFormatLine))
 	if !hasFormatLine || generation.UnmarshalVT(body) != nil || pb.CheckKnownFields(generation) != nil {
 		return nil, fmt.Errorf("cannot read %s: %w", path, errNewerFormat)
 	}
@@ -159,7 +159,7 @@ func (d *Directory) readManifest(path string, number uint64) (*backuppb.Generati
 	return generation, nil
 }
 
-// renameDisplacedCopies repairs a manifest of an earlier release, which has a displaced group's former name at the position of its listed one.
+// renameDisplacedCopies repairs a generation file of an earlier release, which has a displaced group's former name at the position of its listed one.
 func renameDisplacedCopies(copies []*backuppb.GroupCopy) {
 	for index := 1; index < len(copies); index++ {
 		if status := copies[index].Status; status != nil && status.Group <= copies[index-1].Status.GetGroup() {
@@ -195,11 +195,11 @@ func checkCopyNames(copies []*backuppb.GroupCopy) error {
 
 // writeGeneration is the commit point of a run. The group directories must be synced.
 func (d *Directory) writeGeneration(generation *backuppb.Generation) error {
-	return d.writeManifest(d.getManifestPath(generation.Number), generation)
+	return d.writeGenerationFile(d.getGenerationFilePath(generation.Number), generation)
 }
 
-func (d *Directory) writeManifest(path string, generation *backuppb.Generation) error {
-	// readManifest would refuse the fields of a cluster that runs a later release.
+func (d *Directory) writeGenerationFile(path string, generation *backuppb.Generation) error {
+	// readGenerationFile would refuse the fields of a cluster that runs a later release.
 	pb.DiscardUnknownFields(generation)
 	body, err := generation.MarshalVT()
 	if err := errors.Join(err, checkCopyNames(generation.Groups)); err != nil {
@@ -208,7 +208,7 @@ func (d *Directory) writeManifest(path string, generation *backuppb.Generation) 
 	if err := d.syncDirectory(d.joinPath(dataDirectory)); err != nil {
 		return err
 	}
-	content := append([]byte(manifestFormatLine), body...)
+	content := append([]byte(generationFileFormatLine), body...)
 	if err := d.writeFile(path, append(content, api.ComputeDigest(content)...)); err != nil {
 		return err
 	}
@@ -217,7 +217,7 @@ func (d *Directory) writeManifest(path string, generation *backuppb.Generation) 
 
 // selectGeneration returns the requested generation, or else the latest complete
 // one, or else the latest. newestNumber is that of the directory's last generation.
-// It never passes over a damaged manifest, which may be the latest complete one.
+// It never passes over a damaged generation file, which may be the latest complete one.
 func (d *Directory) selectGeneration(requested *uint64) (selected *backuppb.Generation, newestNumber uint64, err error) {
 	numbers, err := d.requireGenerationNumbers()
 	if err != nil {

@@ -10,14 +10,14 @@ import (
 	"github.com/milvale/sidelog/internal/backup/backuppb"
 )
 
-func TestManifestWithTheFormerNameOfADisplacedGroupIsReadButNeverWritten(t *testing.T) {
+func TestGenerationFileWithTheFormerNameOfADisplacedGroupIsReadButNeverWritten(t *testing.T) {
 	generation := &backuppb.Generation{Number: 1}
 	for index, name := range []string{"g", "g.a", "g", "h"} {
 		generation.Groups = append(generation.Groups, &backuppb.GroupCopy{Status: &api.GroupStatus{Group: name, GroupId: uint64(index + 2)}})
 	}
 	body, err := generation.MarshalVT()
 	require.NoError(t, err)
-	content := append([]byte(manifestFormatLine), body...)
+	content := append([]byte(generationFileFormatLine), body...)
 	d := newMemoryDirectory(t, map[string][]byte{generationsDirectory + "/00000001.generation": append(content, api.ComputeDigest(content)...)})
 
 	loaded, err := d.readGeneration(1)
@@ -26,8 +26,8 @@ func TestManifestWithTheFormerNameOfADisplacedGroupIsReadButNeverWritten(t *test
 	require.ErrorContains(t, d.writeGeneration(generation), "out of order")
 }
 
-// Release 9e0eb49 writes such a manifest. It equals one from before the displacement, so the reader cannot rename the copy.
-func TestManifestWithOnlyTheFormerNameOfADisplacedGroup(t *testing.T) {
+// Release 9e0eb49 writes such a generation file. It equals one from before the displacement, so the reader cannot rename the copy.
+func TestGenerationFileWithOnlyTheFormerNameOfADisplacedGroup(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startClient(t, client.Config{}))
 	other, group := f.createGroup("other"), f.createGroup("g")

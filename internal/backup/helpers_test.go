@@ -190,7 +190,7 @@ func (f fixture) flipLastBit(path string) {
 	require.NoError(f, os.WriteFile(path, content, 0o600))
 }
 
-// editCopies rewrites the manifest of a generation.
+// editCopies rewrites the file of a generation.
 func (f fixture) editCopies(number uint64, edit func(*backuppb.GroupCopy)) {
 	generation, err := f.readGeneration(number)
 	require.NoError(f, err)

@@ -12,7 +12,7 @@ import (
 const identityPrefix = "identity/"
 
 // saveIdentity stores the identity from the last page of keys in its status. It replaces the
-// leader's address, which no restore reads, because release 9e0eb49 refuses a manifest with a new field.
+// leader's address, which no restore reads, because release 9e0eb49 refuses a generation file with a new field.
 func saveIdentity(page *api.ListKeysResponse, catalogToken uint64) {
 	identity := &backuppb.LogIdentity{
 		IssuerToken: page.GetIssuerToken(), LastRecordTerm: page.LastRecordTerm, LeaderToken: findLeaderToken(page.LeaderHistory, page.Status.NextOffset),

@@ -9,7 +9,7 @@ import (
 )
 
 // A loss marker is an empty file which records that the cluster lacked the saved group of a name. The catalog loses that evidence
-// when it deletes another group that has taken the ID or the name. No manifest can hold it, because a run may add no generation.
+// when it deletes another group that has taken the ID or the name. No generation file can hold it, because a run may add no generation.
 const lossMarkerSuffix = ".lost"
 
 func formatLossMarkerName(name string) string {

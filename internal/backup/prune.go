@@ -78,7 +78,7 @@ func (d *Directory) Prune(ctx context.Context, policy PrunePolicy) (PruneResult,
 	if err := p.checkRestorability(ctx); err != nil {
 		return PruneResult{}, err
 	}
-	if err := p.removeManifests(); err != nil {
+	if err := p.removeGenerationFiles(); err != nil {
 		return p.result, err
 	}
 	err := p.removeDataFiles(ctx)
@@ -93,7 +93,7 @@ type pruner struct {
 	// kept holds the generations that stay, the latest first, and removed the latest readable one that goes.
 	kept    []*backuppb.Generation
 	removed *backuppb.Generation
-	// reduced holds the reduced manifests that are to replace their generations.
+	// reduced holds the reduced generation files that are to replace their generations.
 	reduced []*backuppb.Generation
 	// unconfirmed holds the unconfirmed copies that stay, and predecessors, by group name, their earlier copies that go.
 	unconfirmed  map[string][]*backuppb.GroupCopy
@@ -141,13 +141,13 @@ func (p *pruner) planRemovals() error {
 		case isRemoved && err == nil && generation == latestComplete:
 			return fmt.Errorf("generation %d is the latest complete one, which is never removed", number)
 		case isRemoved && err != nil && latestComplete == nil:
-			return fmt.Errorf("generation %d may be the latest complete one, which is never removed; add a complete one with 'sidelog backup', or delete %s: %w", number, p.getManifestPath(number), err)
+			return fmt.Errorf("generation %d may be the latest complete one, which is never removed; add a complete one with 'sidelog backup', or delete %s: %w", number, p.getGenerationFilePath(number), err)
 		case isRemoved:
 			if err := p.planRemoval(number, generation); err != nil {
 				return err
 			}
 		case err != nil:
-			return fmt.Errorf("nothing was removed, because the files that generation %d needs are unknown; remove it with --generation, or delete its manifest: %w", number, err)
+			return fmt.Errorf("nothing was removed, because the files that generation %d needs are unknown; remove it with --generation, or delete its file: %w", number, err)
 		case isReduced(generation):
 			p.keepReduced(generation)
 		default:
@@ -163,11 +163,11 @@ func (p *pruner) planRemovals() error {
 	return nil
 }
 
-// planRemoval removes all of a generation but its unconfirmed copies. generation is nil if its manifest cannot be read.
+// planRemoval removes all of a generation but its unconfirmed copies. generation is nil if its file cannot be read.
 func (p *pruner) planRemoval(number uint64, generation *backuppb.Generation) (err error) {
 	var reduced *backuppb.Generation
 	if !p.policy.AcceptReplaced {
-		if reduced, err = p.findUnconfirmedCopies(number, generation); err != nil && generation != nil && !errors.Is(err, errUnreadableManifest) {
+		if reduced, err = p.findUnconfirmedCopies(number, generation); err != nil && generation != nil && !errors.Is(err, errUnreadableGenerationFile) {
 			reduced = generation // Any of its copies may be unconfirmed.
 		} else if err != nil {
 			return fmt.Errorf("nothing was removed, because the unconfirmed copies of generation %d are unknown; --accept-replaced removes them: %w", number, err)
@@ -219,13 +219,13 @@ func (p *pruner) addReferences(generation *backuppb.Generation) {
 	}
 }
 
-// removeManifests always syncs: an interrupted call may have removed manifests that a power loss would bring back (I2).
-func (p *pruner) removeManifests() error {
+// removeGenerationFiles always syncs: an interrupted call may have removed generation files that a power loss would bring back (I2).
+func (p *pruner) removeGenerationFiles() error {
 	for _, number := range p.result.Generations {
-		if err := p.removeFile(p.getReducedManifestPath(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := p.removeFile(p.getReducedFilePath(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		if err := p.removeFile(p.getManifestPath(number)); err != nil {
+		if err := p.removeFile(p.getGenerationFilePath(number)); err != nil {
 			return err
 		}
 	}
@@ -241,17 +241,17 @@ func (p *pruner) removeManifests() error {
 	return p.syncDirectory(directory)
 }
 
-// reduceGeneration keeps the file of the reduced manifest, which later calls of Prune read.
+// reduceGeneration keeps the reduced generation file, which later calls of Prune read.
 func (p *pruner) reduceGeneration(reduced *backuppb.Generation) error {
 	if p.policy.DryRun {
 		return nil
 	}
 	// A hard link needs no free block.
 	path := p.joinPath(generationsDirectory, fmt.Sprint(localfile.PartialPrefix, reduced.Number))
-	if p.fs.Link(p.getReducedManifestPath(reduced.Number), path) != nil {
+	if p.fs.Link(p.getReducedFilePath(reduced.Number), path) != nil {
 		return p.writeGeneration(reduced)
 	}
-	return p.fs.Rename(path, p.getManifestPath(reduced.Number))
+	return p.fs.Rename(path, p.getGenerationFilePath(reduced.Number))
 }
 
 func (p *pruner) removeDataFiles(ctx context.Context) error {

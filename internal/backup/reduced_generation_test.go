@@ -65,7 +65,7 @@ func TestPruneKeepsTheIntactPredecessorOfADamagedUnconfirmedCopy(t *testing.T) {
 	require.Equal(t, []uint64{1, 2}, result.Generations)
 }
 
-func TestDamagedReducedManifestFailsVerifyAndKeepsItsGenerationWhole(t *testing.T) {
+func TestDamagedReducedFileFailsVerifyAndKeepsItsGenerationWhole(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startClient(t, client.Config{}))
 	f.appendRecords(f.createGroup("g"), 1, 10)
@@ -73,10 +73,10 @@ func TestDamagedReducedManifestFailsVerifyAndKeepsItsGenerationWhole(t *testing.
 		f.saveGroups()
 	}
 	f.markUnconfirmed(1, "g")
-	f.flipLastBit(f.getReducedManifestPath(1))
+	f.flipLastBit(f.getReducedFilePath(1))
 
 	_, err := f.Verify(t.Context(), nil)
-	assert.ErrorContains(t, err, reducedManifestSuffix)
+	assert.ErrorContains(t, err, reducedFileSuffix)
 	result, err := f.Prune(t.Context(), PrunePolicy{KeepLast: 1})
 	require.NoError(t, err)
 	require.Equal(t, []uint64{2}, result.Generations)
@@ -125,18 +125,18 @@ func TestReducedGenerationStaysWithoutAnIntactUnconfirmedFile(t *testing.T) {
 	f.saveGroups(names...)
 	require.NoError(t, f.tryPruneToLatest())
 
-	// The hard link makes this a damage of the manifest too.
-	f.flipLastBit(f.getReducedManifestPath(1))
+	// The hard link makes this a damage of the generation file too.
+	f.flipLastBit(f.getReducedFilePath(1))
 	f.requireRefusedPrune(PrunePolicy{KeepLast: 1}, "unconfirmed copies of generation 1 are unknown")
-	f.flipLastBit(f.getReducedManifestPath(1))
+	f.flipLastBit(f.getReducedFilePath(1))
 
-	require.NoError(t, os.Remove(f.getReducedManifestPath(1)))
+	require.NoError(t, os.Remove(f.getReducedFilePath(1)))
 	require.NoError(t, f.tryPruneToLatest())
 	f.requireReducedGeneration(names[0])
 }
 
-// Release 9e0eb49 removes a generation without its reduced manifest, and the next run can reuse the number.
-func TestPruneIgnoresTheReducedManifestOfARemovedGeneration(t *testing.T) {
+// Release 9e0eb49 removes a generation without its reduced generation file, and the next run can reuse the number.
+func TestPruneIgnoresTheReducedFileOfARemovedGeneration(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startClient(t, client.Config{}))
 	group := f.createGroup("g")
@@ -145,7 +145,7 @@ func TestPruneIgnoresTheReducedManifestOfARemovedGeneration(t *testing.T) {
 		f.saveGroups()
 	}
 	saved := f.markUnconfirmed(2, "g")
-	require.NoError(t, os.Remove(f.getManifestPath(2)))
+	require.NoError(t, os.Remove(f.getGenerationFilePath(2)))
 	require.NoError(t, os.Remove(filepath.Join(f.getDataPath(group.ID()), formatDataFileName(saved.Segments[0].Digest, segmentSuffix))))
 	f.truncateGroup(group, 2)
 	for range 2 {
@@ -153,5 +153,5 @@ func TestPruneIgnoresTheReducedManifestOfARemovedGeneration(t *testing.T) {
 		require.NoError(t, f.tryPruneToLatest())
 	}
 	require.Equal(t, []uint64{3}, f.verifyGenerations())
-	require.NoFileExists(t, f.getReducedManifestPath(2))
+	require.NoFileExists(t, f.getReducedFilePath(2))
 }

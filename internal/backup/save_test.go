@@ -153,16 +153,16 @@ func TestGenerations(t *testing.T) {
 			f.restoreGroups(RestoreOptions{})
 			f.requireSameRecords(sourceRecords, source)
 		},
-		"a damaged manifest stops restore and prune, but not backup": func(f fixture) {
-			f.createGroup("manifest")
-			f.saveGroups("manifest")
-			f.saveGroups("manifest")
-			f.flipLastBit(f.getManifestPath(2))
+		"a damaged generation file stops restore and prune, but not backup": func(f fixture) {
+			f.createGroup("damaged")
+			f.saveGroups("damaged")
+			f.saveGroups("damaged")
+			f.flipLastBit(f.getGenerationFilePath(2))
 			_, err := f.tryRestore(RestoreOptions{})
 			require.ErrorContains(f, err, "00000002.generation is damaged")
 			_, err = f.Prune(f.Context(), PrunePolicy{KeepLast: 1})
 			require.ErrorContains(f, err, "nothing was removed")
-			require.Contains(f, f.saveGroups("manifest").Warnings[0], "generation 2 is ignored")
+			require.Contains(f, f.saveGroups("damaged").Warnings[0], "generation 2 is ignored")
 			generations, err := f.ListGenerations()
 			require.NoError(f, err)
 			require.Equal(f, "damaged", generations[1].State)

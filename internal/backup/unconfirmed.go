@@ -11,34 +11,34 @@ import (
 )
 
 // A copy is unconfirmed if the cluster lacks its records, and proves neither their loss nor their truncation or deletion.
-// A refusal would stop the backups of an ordinary cluster. The run therefore continues, and writes a reduced manifest of
+// A refusal would stop the backups of an ordinary cluster. The run therefore continues, and writes a reduced generation file of
 // the previous generation, with only those copies. Prune replaces that generation with it instead of removing it (I13).
 const (
-	reducedManifestSuffix = ".unconfirmed"
-	// reducedCause is the only failure of a reduced manifest, and identifies it. It is stored, so it must not change.
+	reducedFileSuffix = ".unconfirmed"
+	// reducedCause is the only failure of a reduced generation file, and identifies it. It is stored, so it must not change.
 	reducedCause = "prune has kept only the copies whose truncation or deletion is unconfirmed"
 )
 
-func (d *Directory) getReducedManifestPath(number uint64) string {
-	return d.getManifestPath(number) + reducedManifestSuffix
+func (d *Directory) getReducedFilePath(number uint64) string {
+	return d.getGenerationFilePath(number) + reducedFileSuffix
 }
 
 func isReduced(generation *backuppb.Generation) bool {
 	return len(generation.GetFailures()) == 1 && generation.Failures[0].Cause == reducedCause
 }
 
-// readReducedManifest returns nil if the generation has none.
-func (d *Directory) readReducedManifest(number uint64) (*backuppb.Generation, error) {
-	generation, err := d.readManifest(d.getReducedManifestPath(number), number)
+// readReducedFile returns nil if the generation has none.
+func (d *Directory) readReducedFile(number uint64) (*backuppb.Generation, error) {
+	generation, err := d.readGenerationFile(d.getReducedFilePath(number), number)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	return generation, err
 }
 
-// findUnconfirmedCopies returns the reduced manifest of generation number, or nil. generation is nil if its manifest cannot be read.
+// findUnconfirmedCopies returns the reduced generation file of generation number, or nil. generation is nil if its file cannot be read.
 func (d *Directory) findUnconfirmedCopies(number uint64, generation *backuppb.Generation) (*backuppb.Generation, error) {
-	reduced, err := d.readReducedManifest(number)
+	reduced, err := d.readReducedFile(number)
 	switch {
 	case err == nil && isReduced(generation):
 		return generation, nil
@@ -62,7 +62,7 @@ func (r *saveRun) keepUnconfirmedCopies() error {
 		return nil
 	}
 	previous := r.previous
-	err := r.directory.writeManifest(r.directory.getReducedManifestPath(previous.Number), &backuppb.Generation{
+	err := r.directory.writeGenerationFile(r.directory.getReducedFilePath(previous.Number), &backuppb.Generation{
 		Number: previous.Number, ClusterId: previous.ClusterId, TimeUnixMs: previous.TimeUnixMs, Settings: previous.Settings,
 		Groups: copies, Failures: []*backuppb.Failure{{Cause: reducedCause}},
 	})

@@ -54,13 +54,13 @@ func TestUnconfirmedCopies(t *testing.T) {
 				require.NoError(f, err)
 				f.requireReducedGeneration(names[0])
 			}
-			f.fs = unreadableFS{vfs.Default, f.getReducedManifestPath(1)}
+			f.fs = unreadableFS{vfs.Default, f.getReducedFilePath(1)}
 			f.requireRefusedPrune(PrunePolicy{KeepLast: 1}, "unconfirmed copies of generation 1 are unknown")
 			_, err := f.Prune(f.Context(), PrunePolicy{KeepLast: 1, AcceptReplaced: true})
 			require.NoError(f, err)
 			require.Equal(f, []uint64{2}, f.verifyGenerations())
 			require.Len(f, f.listDataFiles(segmentSuffix), 1)
-			require.NoFileExists(f, f.getReducedManifestPath(1))
+			require.NoFileExists(f, f.getReducedFilePath(1))
 		},
 		"a backup with AcceptReplaced keeps none": func(f fixture) {
 			_, err := f.Save(f.Context(), f.client, SaveOptions{Groups: f.prepareUnconfirmedCopy("accepted"), AcceptReplaced: true, Timeout: testTimeout})

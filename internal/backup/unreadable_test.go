@@ -24,7 +24,7 @@ func (u unreadableFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	return u.FS.Open(name, options...)
 }
 
-func TestUnreadableManifestIsNotTakenForDamaged(t *testing.T) {
+func TestUnreadableGenerationFileIsNotTakenForDamaged(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startClient(t, client.Config{}))
 	for _, name := range []string{"hourly", "archive"} {
@@ -33,7 +33,7 @@ func TestUnreadableManifestIsNotTakenForDamaged(t *testing.T) {
 	}
 	first, err := f.readGeneration(1)
 	require.NoError(t, err)
-	f.fs = unreadableFS{vfs.Default, f.getManifestPath(2)}
+	f.fs = unreadableFS{vfs.Default, f.getGenerationFilePath(2)}
 	_, err = f.trySave("hourly")
 	require.ErrorIs(t, err, syscall.EIO)
 	_, err = (&Restore{directory: f.Directory, generation: first}).findRevocations()
@@ -41,8 +41,8 @@ func TestUnreadableManifestIsNotTakenForDamaged(t *testing.T) {
 
 	// The step that the error names ends a lasting failure.
 	clone := f.cloneDirectory()
-	clone.fs = unreadableFS{vfs.Default, clone.getManifestPath(2)}
-	require.NoError(t, os.Remove(clone.getManifestPath(2)))
+	clone.fs = unreadableFS{vfs.Default, clone.getGenerationFilePath(2)}
+	require.NoError(t, os.Remove(clone.getGenerationFilePath(2)))
 	clone.saveGroups("hourly")
 
 	f.fs = vfs.Default
@@ -65,18 +65,18 @@ func TestUnreadableSegmentDoesNotSkipTheComparison(t *testing.T) {
 
 func TestPruneChecksTheLastCopiesOfAnUnreadableGeneration(t *testing.T) {
 	cases := map[string]func(fixture){}
-	for kind, breakManifest := range map[string]func(fixture, uint64){
-		"damaged":    func(f fixture, number uint64) { f.flipLastBit(f.getManifestPath(number)) },
-		"unreadable": func(f fixture, number uint64) { f.fs = unreadableFS{vfs.Default, f.getManifestPath(number)} },
+	for kind, breakGenerationFile := range map[string]func(fixture, uint64){
+		"damaged":    func(f fixture, number uint64) { f.flipLastBit(f.getGenerationFilePath(number)) },
+		"unreadable": func(f fixture, number uint64) { f.fs = unreadableFS{vfs.Default, f.getGenerationFilePath(number)} },
 	} {
-		cases[kind+" latest manifest"] = func(f fixture) {
+		cases[kind+" latest generation file"] = func(f fixture) {
 			f.saveDisjointGenerations(kind + "-latest")
-			breakManifest(f, 2)
+			breakGenerationFile(f, 2)
 			f.requireRefusedPrune(PrunePolicy{Generation: new(uint64(2))}, "may be the latest complete one")
 		}
-		cases[kind+" manifest of the only intact copy"] = func(f fixture) {
+		cases[kind+" generation file of the only intact copy"] = func(f fixture) {
 			f.flipLastBit(f.saveDisjointGenerations(kind + "-intact")[1])
-			breakManifest(f, 1)
+			breakGenerationFile(f, 1)
 			f.requireRefusedPrune(PrunePolicy{Generation: new(uint64(1))}, "cannot be restored")
 			f.requireRefusedPrune(PrunePolicy{KeepLast: 1}, "cannot be restored")
 		}

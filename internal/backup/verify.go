@@ -28,7 +28,7 @@ func (d *Directory) Verify(ctx context.Context, requested *uint64) (intact []uin
 	v := &verifier{Directory: d}
 	var failures []error
 	for _, number := range numbers {
-		_, reducedError := d.readReducedManifest(number)
+		_, reducedError := d.readReducedFile(number)
 		if err := errors.Join(v.verifyGeneration(ctx, number), reducedError); ctx.Err() != nil {
 			return intact, context.Cause(ctx)
 		} else if err != nil {

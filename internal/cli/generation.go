@@ -17,7 +17,7 @@ func newGenerationCommand(options *globalOptions) *cobra.Command {
 		newGenerationListCommand(options), newGenerationVerifyCommand(options), newGenerationPruneCommand(options))
 }
 
-// addGenerationFlag defines --generation, which is decimal because manifest names have leading zeros. Without it, number stays nil.
+// addGenerationFlag defines --generation, which is decimal because generation file names have leading zeros. Without it, number stays nil.
 func addGenerationFlag(command *cobra.Command, number **uint64, usage string) {
 	command.Flags().Func("generation", usage, func(text string) error {
 		value, err := strconv.ParseUint(text, 10, 64)

@@ -22,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Generation is the manifest of one backup run. It is complete if it has no failures.
+// Generation is the file of one backup run. It is complete if it has no failures.
 type Generation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 stands for the groups that are stored in format 1.

@@ -14,7 +14,7 @@ var backupMutations = []mutation{
 		destinationFailures,
 	},
 	{
-		"backup-manifest-sync", "backup/generation.go",
+		"backup-generation-file-sync", "backup/generation.go",
 		[]edit{{"d.syncDirectory(d.joinPath(generationsDirectory))", "nil"}},
 		destinationFailures,
 	},
