@@ -153,7 +153,7 @@ func Fsck(fileSystem vfs.FS, path string) (*FsckReport, error) {
 	}
 	defer store.Close()
 	report := &FsckReport{Errors: []string{}}
-	if _, err := d.CheckMarkers(store); err != nil {
+	if _, err := d.CheckSyncPositionFiles(store); err != nil {
 		report.addErrors(err.Error())
 	}
 	if err := errors.Join(report.checkTables(store), report.checkReplicas(d, store), report.checkListing(d, store)); err != nil {

@@ -164,7 +164,7 @@ func TestMajorityElectsAfterARebootIfItsStampsAgree(t *testing.T) {
 		for range 2 {
 			for _, n := range c.nodes[1:] {
 				n.startAfterReboot()
-				require.False(t, n.directory.GetRecord().IsCopy)
+				require.False(t, n.directory.GetRecord().MayBeOutdated)
 			}
 			g.appendRecords([]byte("without node 0"))
 			c.stopNodes()
@@ -185,7 +185,7 @@ func TestStampExposesAnImageThatLacksOnlyTheLastCommit(t *testing.T) {
 		c.stopNodes()
 		n.baseFS, n.options.StampDirectory = image, stamps
 		n.start()
-		require.True(t, n.directory.GetRecord().IsCopy)
+		require.True(t, n.directory.GetRecord().MayBeOutdated)
 	}, withStampDirectory)
 }
 
@@ -222,7 +222,7 @@ func TestStampProvesNothingIfItMayBeOutdated(t *testing.T) {
 				c.stopNodes()
 				prepare(t, n)
 				n.startAfterReboot()
-				require.True(t, n.directory.GetRecord().IsCopy)
+				require.True(t, n.directory.GetRecord().MayBeOutdated)
 			}, withStampDirectory)
 		})
 	}
@@ -244,7 +244,7 @@ func TestOperatorAcceptsAPossibleImageAcrossAnotherMount(t *testing.T) {
 
 		n.stop()
 		n.startAfterReboot()
-		require.True(t, n.directory.GetRecord().IsCopy, "the acceptance applies to one start")
+		require.True(t, n.directory.GetRecord().MayBeOutdated, "the acceptance applies to one start")
 	}, withRealDirectory)
 }
 

@@ -28,12 +28,12 @@ func (n *Node) bindMainStore() error {
 	if n.config.TrustsDisk {
 		mountID = identity.TrustedMountID
 	}
-	copyCause, err := n.directory.BindMainStore(n.store, mountID)
+	outdatedCause, err := n.directory.BindMainStore(n.store, mountID)
 	if err != nil {
 		return err
 	}
-	if copyCause != "" {
-		n.config.Logger.Warn("the data directory may be outdated; each replica compares its log with the other voters' before it votes", "cause", copyCause)
+	if outdatedCause != "" {
+		n.config.Logger.Warn("the data directory may be outdated; each replica compares its log with the other voters' before it votes", "cause", outdatedCause)
 	}
 	if err := n.directory.CheckStampDevice(); err != nil && !n.config.TrustsDisk {
 		n.config.Logger.Warn("--stamp-dir may be restored together with the data, so after a reboot the replicas wait for all other voters", "cause", err)
@@ -89,6 +89,6 @@ func (n *Node) newPositionSaver() func() error {
 			n.files.SetMainStoreBytes(n.store.GetDiskUsageBytes())
 		}
 		saved = position
-		return n.directory.RefreshMarker()
+		return n.directory.RefreshSyncPositionFile()
 	}
 }

@@ -26,7 +26,7 @@ const (
 const damageLogBurstCount = 100
 
 // entryDamage lists the stored entries that await repair (I13). Only the groups' IDs are
-// durable (damage_memory.go). Ranges keep it small for a large damaged extent.
+// durable (persisted_damage.go). Ranges keep it small for a large damaged extent.
 type entryDamage struct {
 	// signal is notified when a repair becomes due.
 	signal chan struct{}
@@ -34,7 +34,7 @@ type entryDamage struct {
 	// logLimit keeps a segment with entries of every group from logging a line for each.
 	logLimit *rate.Limiter
 
-	memory damageMemory
+	memory persistedDamagedGroups
 
 	mutex  sync.Mutex
 	groups map[uint64]*groupDamage

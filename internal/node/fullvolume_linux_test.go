@@ -169,7 +169,7 @@ func TestNodeWorksWhileItsStampVolumeIsFull(t *testing.T) {
 		c.createGroup().appendRecords([]byte("acknowledged"))
 		c.nodes[0].stop()
 		c.nodes[0].startAfterReboot()
-		require.True(t, c.nodes[0].directory.GetRecord().IsCopy)
+		require.True(t, c.nodes[0].directory.GetRecord().MayBeOutdated)
 	}, func(n *testNode) { n.options.StampDirectory = stampDirectory })
 }
 

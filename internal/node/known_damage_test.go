@@ -105,7 +105,7 @@ func TestRebootedGroupElectsWithoutTheOnlyCopyOfItsLastSideFile(t *testing.T) {
 
 		// The operator states that the followers' directories are current.
 		for _, n := range followers {
-			require.NoError(t, n.directory.UpdateRecord(func(r *identity.Record) { r.IsCopy = false }))
+			require.NoError(t, n.directory.UpdateRecord(func(r *identity.Record) { r.MayBeOutdated = false }))
 			n.restart()
 		}
 		g.appendRecords([]byte("next"))

@@ -137,7 +137,7 @@ func TestUnreadableLastSegmentFailsTheStartAndKeepsTheStore(t *testing.T) {
 		n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: "segment-*", Error: faultfs.EIO}}})
 		require.ErrorIs(t, n.tryOpen(), syscall.EIO)
 		n.start()
-		require.False(t, n.directory.GetRecord().IsCopy)
+		require.False(t, n.directory.GetRecord().MayBeOutdated)
 		g.requireRecordsOnAll(0, records...)
 	})
 }

@@ -205,7 +205,7 @@ func TestCleanStopOfFormat3IsNoProofForADoubtfulStore(t *testing.T) {
 				g.requireNoLeader(c.nodes[1:]...)
 
 				// An operator accepts the directory.
-				require.NoError(t, n.directory.UpdateRecord(func(r *identity.Record) { r.IsCopy = false }))
+				require.NoError(t, n.directory.UpdateRecord(func(r *identity.Record) { r.MayBeOutdated = false }))
 				n.restart()
 				g.appendRecords([]byte("without node 0"))
 			}, withRealDirectory)
@@ -321,7 +321,7 @@ func TestPowerLossAtEveryOperationOfAMigrationOnAFullDisk(t *testing.T) {
 			n.startWithFreeBytes(freeBytes)
 			require.Equal(t, storeID, n.StoreID())
 			require.EqualValues(t, pb.MinClusterVersion, n.GetClusterVersion())
-			require.True(t, n.directory.GetRecord().IsCopy)
+			require.True(t, n.directory.GetRecord().MayBeOutdated)
 			n.stop()
 			require.Equal(t, logs, n.readStoredLogs())
 		}

@@ -21,7 +21,7 @@ func TestRebootedNodeJoinsALaterGroupWhileAVoterIsDown(t *testing.T) {
 		g := c.createGroupOn(c.nodes[:3])
 		down.stop()
 		rebooted.start()
-		require.True(t, rebooted.directory.GetRecord().IsCopy)
+		require.True(t, rebooted.directory.GetRecord().MayBeOutdated)
 		g.appendRecords([]byte("record"))
 		g.addLearner(rebooted)
 		g.requireRecords(rebooted, 0, []byte("record"))

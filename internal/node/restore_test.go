@@ -155,7 +155,7 @@ func TestPartialRestoreIsDetectedAndLosesNothing(t *testing.T) {
 				restored.stop()
 				restored.runScript(test.script)
 				restored.start()
-				require.Equal(t, test.isCopy, restored.directory.GetRecord().IsCopy)
+				require.Equal(t, test.isCopy, restored.directory.GetRecord().MayBeOutdated)
 				g.requireRecords(restored, 0, data, []byte("after"), later)
 				waitUntil(t, "the side file is back", func() bool { return len(restored.listSideFiles()) == 2 })
 			}, withRealDirectory)
@@ -177,7 +177,7 @@ func TestCrashesAndAttributeChangesNeedNoConfirmation(t *testing.T) {
 			n.runScript(`chmod -R g+w $DIR; chown -R $(id -u) $DIR; find $DIR -exec touch {} +; mv $DIR $COPY; mv $COPY $DIR`)
 			n.start()
 			require.Equal(t, storeID, n.StoreID())
-			require.False(t, n.directory.GetRecord().IsCopy)
+			require.False(t, n.directory.GetRecord().MayBeOutdated)
 		}
 	}, withRealDirectory)
 }
@@ -193,7 +193,7 @@ func TestClusterOfCopiesConfirmsItself(t *testing.T) {
 		g.appendRecords([]byte("new"))
 		g.requireRecordsOnAll(0, data, []byte("after"), []byte("new"))
 		for _, n := range c.nodes {
-			require.True(t, n.directory.GetRecord().IsCopy)
+			require.True(t, n.directory.GetRecord().MayBeOutdated)
 			require.Empty(t, n.FormerStoreIDs())
 		}
 	}, withRealDirectory)
@@ -238,7 +238,7 @@ func TestRolledBackImageIsDetectedByItsStampDirectory(t *testing.T) {
 		holder, lagging, rolledBack := c.nodes[0], c.nodes[1], c.nodes[2]
 		lagging.stop()
 		rolledBack.restart()
-		require.False(t, rolledBack.directory.GetRecord().IsCopy)
+		require.False(t, rolledBack.directory.GetRecord().MayBeOutdated)
 		time.Sleep(time.Second)
 		image := rolledBack.takeCrashImage(1)
 		g.moveLeader(holder)
@@ -251,7 +251,7 @@ func TestRolledBackImageIsDetectedByItsStampDirectory(t *testing.T) {
 		g.requireNoLeader(lagging, rolledBack)
 
 		// The operator's way out if the holder is gone for good.
-		require.NoError(t, rolledBack.directory.UpdateRecord(func(r *identity.Record) { r.IsCopy = false }))
+		require.NoError(t, rolledBack.directory.UpdateRecord(func(r *identity.Record) { r.MayBeOutdated = false }))
 		rolledBack.restart()
 		g.appendRecords([]byte("after the accepted loss"))
 	}, func(n *testNode) { n.options.StampDirectory = stampDirectory })
@@ -347,7 +347,7 @@ func TestRestoreFromHardLinksIsDetected(t *testing.T) {
 		n.stop()
 		n.runScript(`find $DIR -type f -delete; cp -al $COPY/. $DIR`)
 		n.start()
-		require.True(t, n.directory.GetRecord().IsCopy)
+		require.True(t, n.directory.GetRecord().MayBeOutdated)
 	}, withRealDirectory)
 }
 

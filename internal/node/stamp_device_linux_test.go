@@ -19,7 +19,7 @@ func TestStampOnAnotherVolumeCountsOnlyOnAnotherDevice(t *testing.T) {
 			c.createGroup().appendRecords([]byte("acknowledged"))
 			c.stopNodes()
 			n.startAfterReboot()
-			require.Equal(t, expectsCopy, n.directory.GetRecord().IsCopy)
+			require.Equal(t, expectsCopy, n.directory.GetRecord().MayBeOutdated)
 		}, withRealDirectory, func(n *testNode) { n.options.StampDirectory = filepath.Join(stampVolume, "stamps") })
 	}
 }

@@ -28,7 +28,7 @@ func TestStampFileWithoutResourcesIsNotMissing(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		n := c.nodes[0]
 		n.setDiskFault(faultfs.OperationOpen, "stamp", "EMFILE")
-		_, err := n.directory.CheckMarkers(n.store)
+		_, err := n.directory.CheckSyncPositionFiles(n.store)
 		n.setFaults(faultfs.Faults{})
 		require.ErrorIs(t, err, syscall.EMFILE)
 	})

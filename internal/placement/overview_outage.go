@@ -110,7 +110,7 @@ func (s *Service) takeOverviewInventory(ctx context.Context, timeout time.Durati
 	}
 }
 
-// isSoundFollower reports whether the leader's summary says all that there is to say about the replica.
-func isSoundFollower(replica *pb.ReplicaSummary, storeID uint64) bool {
+// isCoveredByLeaderSummary reports whether the leader's summary says all that there is to say about the replica.
+func isCoveredByLeaderSummary(replica *pb.ReplicaSummary, storeID uint64) bool {
 	return replica.LeaderStoreId != 0 && replica.LeaderStoreId != storeID && replica.DamagedFileCount == 0 && replica.HaltCause == ""
 }

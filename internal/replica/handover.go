@@ -128,7 +128,7 @@ func (r *replica) findSuccessor(threshold leaderPriority) (successor *follower, 
 		priority := r.set.Host.GetStore(f.storeID).getLeaderPriority()
 		hasCandidate = hasCandidate || (!f.isLearner && priority > threshold)
 		if !f.isLearner && priority > bestPriority && r.isCaughtUp(f) && !r.leader.isHandoverDelayed(r.set.tickCount, f) &&
-			!r.set.sharesSlowness(f.storeID, r.set.StoreID) {
+			!r.set.hasSameDegradationCause(f.storeID, r.set.StoreID) {
 			successor, bestPriority = f, priority
 		}
 	}

@@ -37,8 +37,8 @@ func (s *Set) isSlow(storeID uint64) bool {
 	return exists && s.tickCount < stall.endTick+recentStallTicks && stall.endTick-stall.startTick <= maxSlowStallTicks
 }
 
-// sharesSlowness reports whether candidateStore has the same problem for which leaderStore would lose a leadership.
-func (s *Set) sharesSlowness(candidateStore, leaderStore uint64) bool {
+// hasSameDegradationCause reports whether candidateStore has the same problem for which leaderStore would lose a leadership.
+func (s *Set) hasSameDegradationCause(candidateStore, leaderStore uint64) bool {
 	if !s.isSlow(candidateStore) || !s.isSlow(leaderStore) {
 		return false
 	}

@@ -28,7 +28,7 @@ type takeoverState struct {
 // A winner that is not healthy could transfer the leadership back.
 func (r *replica) canReplaceLeader(leaderStore uint64) bool {
 	isHealthy := func(storeID uint64) bool {
-		return r.set.Host.GetStore(storeID).getLeaderPriority() == priorityHealthy && !r.set.sharesSlowness(storeID, leaderStore)
+		return r.set.Host.GetStore(storeID).getLeaderPriority() == priorityHealthy && !r.set.hasSameDegradationCause(storeID, leaderStore)
 	}
 	return r.set.Host.GetStore(leaderStore).Degraded && isHealthy(r.set.StoreID) && r.members.hasQuorum(isHealthy)
 }

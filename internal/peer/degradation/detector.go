@@ -68,8 +68,8 @@ type peerState struct {
 	roundTrips latencySeries
 	outages    eventTimes
 	uploads    uploadHistory
-	// census is the peer's part of Detector.census.
-	census peerCensus
+	// counts is the peer's part of Detector.counts.
+	counts peerCounts
 	// comparison is the result of the last comparePeers, and is never modified.
 	comparison *pb.PeerComparison
 }
@@ -89,7 +89,7 @@ type Detector struct {
 	load                                         leaderLoad
 	link                                         linkRate
 	disk                                         diskSaturation
-	census                                       peerCensus
+	counts                                       peerCounts
 	uploadStreak                                 slowUploadStreak
 	hasPeerEvidence, hasSymptom, isDiskSaturated bool
 	state                                        state
@@ -120,7 +120,7 @@ func (d *Detector) RecordPingReply(now time.Time, reply PingReply) {
 	}
 	peer := d.peers[reply.StoreID]
 	if peer.lastReply.BootID != reply.BootID {
-		*peer = peerState{baseline: peer.baseline, census: peer.census}
+		*peer = peerState{baseline: peer.baseline, counts: peer.counts}
 	}
 	d.uploadStreak.recordReply(now, peer.lastReply.Report, reply)
 	peer.lastReply, peer.replyTime = reply, now
@@ -155,7 +155,7 @@ func (d *Detector) BuildReport(storeID, bootID uint64) *pb.PeerReport {
 	report := &pb.PeerReport{Commits: d.commitSummary, LeaderLoad: d.load.getMeanRate(), HasSymptom: d.hasSymptom, IsDiskSaturated: d.isDiskSaturated}
 	if peer := d.peers[storeID]; peer != nil && peer.lastReply.BootID == bootID {
 		report.Comparison = peer.comparison
-		d.census.addToReport(report, peer.census)
+		d.counts.addToReport(report, peer.counts)
 	}
 	return report
 }
@@ -169,7 +169,7 @@ func (d *Detector) UpdateStatus(now time.Time, local LocalState) Status {
 	d.isDiskSaturated = d.disk.isSaturated(now)
 	var peers []*peerState
 	for storeID, peer := range d.peers {
-		peer.comparison, peer.census = nil, peerCensus{}
+		peer.comparison, peer.counts = nil, peerCounts{}
 		peer.outages.dropBefore(now.Add(-eventWindow))
 		peer.uploads.update(now, local.Uploads[storeID], d.isDiskSaturated && peer.lastReply.Report.GetIsDiskSaturated())
 		if now.Sub(peer.replyTime) <= replyTimeout {
@@ -236,19 +236,19 @@ func (d *Detector) updateState(now time.Time, peers []*peerState, local LocalSta
 	}
 	d.link.addSample(now, local.BulkRate, local.IsLinkSaturated, reports)
 	evidence := cmp.Or(findPeerEvidence(reports, describeObservation), d.link.findEvidence(now, reports), d.uploadStreak.findEvidence())
-	if d.hasPeerEvidence = evidence != ""; d.load.isUnprecedented(reports) {
+	if d.hasPeerEvidence = evidence != ""; d.load.exceedsPeerAndProvenRates(reports) {
 		evidence = ""
 	}
 	if len(reports) >= minPeerCount {
 		evidence = cmp.Or(local.PayloadFailure, evidence, findDiskEvidence(d.commitSummary, reports))
 	}
 	d.hasSymptom = evidence != ""
-	prevalence := measurePrevalence(peers)
-	d.census = prevalence.direct
+	clusterCounts := countClusterDegradation(peers)
+	d.counts = clusterCounts.direct
 	switch {
-	case d.hasSymptom && !prevalence.areSymptomsWidespread():
+	case d.hasSymptom && !clusterCounts.areSymptomsWidespread():
 		d.state.markDegraded(now, evidence)
-	case prevalence.isDegradationWidespread():
+	case clusterCounts.isDegradationWidespread():
 		d.state.retractDegradation()
 	case d.hasSymptom && d.state.IsDegraded():
 		// Symptoms on many nodes move nothing, so they do not bring this node's leaderships back either.

@@ -44,8 +44,8 @@ func (l *leaderLoad) getMeanRate() (rate uint64) {
 	return rate
 }
 
-// isUnprecedented reports whether the load is clearly above that of every peer, and above provenRate.
-func (l *leaderLoad) isUnprecedented(reports []*pb.PeerReport) bool {
+// exceedsPeerAndProvenRates reports whether the load is clearly above that of every peer, and above provenRate.
+func (l *leaderLoad) exceedsPeerAndProvenRates(reports []*pb.PeerReport) bool {
 	limit := max(minSaturatingLoad, l.provenRate/4*5)
 	for _, report := range reports {
 		limit = max(limit, report.LeaderLoad/2*3)

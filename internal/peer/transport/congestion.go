@@ -92,8 +92,8 @@ func countMovedBytes(previous, current *pacing.Traffic) uint64 {
 	return movedBytes
 }
 
-// explainsSilence reports whether a session stays after silentTime without a ping.
-func (m *congestionMonitor) explainsSilence(silentTime time.Duration) bool {
+// isWithinCongestionTimeout reports whether a session stays after silentTime without a ping.
+func (m *congestionMonitor) isWithinCongestionTimeout(silentTime time.Duration) bool {
 	return m.isCongested() && silentTime <= CongestedTimeout && m.inactiveTicks.Load() < maxInactiveTicks
 }
 
@@ -123,7 +123,7 @@ type pingReader struct {
 func (r pingReader) Read(buffer []byte) (int, error) {
 	for {
 		count, err := r.conn.Read(buffer)
-		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !r.congestion.explainsSilence(time.Since(r.startTime)) {
+		if count > 0 || !errors.Is(err, os.ErrDeadlineExceeded) || !r.congestion.isWithinCongestionTimeout(time.Since(r.startTime)) {
 			return count, err
 		}
 		if err := r.conn.SetDeadline(time.Now().Add(inboundSessionTimeout)); err != nil {

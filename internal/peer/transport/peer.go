@@ -135,7 +135,7 @@ func (p *peer) handleTick() {
 	s := p.session.Load()
 	switch {
 	case s == nil:
-	case silentTime > sessionTimeout && !p.congestion.explainsSilence(silentTime):
+	case silentTime > sessionTimeout && !p.congestion.isWithinCongestionTimeout(silentTime):
 		s.cancel(fmt.Errorf("no round trip for %v", sessionTimeout))
 	default:
 		wakeup.Notify(s.pingDue)

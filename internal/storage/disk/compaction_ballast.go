@@ -26,8 +26,8 @@ func (v *Volume) SetCompactionBytes(sizeBytes int64) {
 	v.space.compactionBallast.requiredBytes.Store(min(sizeBytes, v.GetCapacityBytes()/compactionBallastDivisor))
 }
 
-// LendCompactionBallast lets compactions use the ballast during compact, which must be expected to free space.
-func (v *Volume) LendCompactionBallast(compact func() error) error {
+// RunWithCompactionReserve lets compactions use the ballast during compact, which must be expected to free space.
+func (v *Volume) RunWithCompactionReserve(compact func() error) error {
 	v.space.compactionBallast.isLent.Store(true)
 	defer v.space.RequestPoll()
 	defer v.space.compactionBallast.isLent.Store(false)

@@ -188,7 +188,7 @@ func (v *Volume) persistOverlayIfItFits() error {
 func (v *Volume) releaseBallast(missingBytes int64) bool {
 	a := v.space
 	ballastBytes, rewriteBytes := a.ballast.measureBytes(), a.rewriteBallast.measureBytes()
-	if missingBytes > ballastBytes+rewriteBytes+a.startBallast.measureSpareBytes() {
+	if missingBytes > ballastBytes+rewriteBytes+a.startBallast.getReleasableBytes() {
 		return false
 	}
 	if missingBytes > 0 {

@@ -215,7 +215,7 @@ func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
 	f.dirtyBytes += int64(writtenCount)
 	switch {
 	case f.dirtyBytes < writeBackBytes:
-	case !f.isLate():
+	case !f.isFlushBehindWAL():
 		err = f.runScheduled(func() error { return WriteBack(f.File, f.sizeBytes-f.dirtyBytes, f.dirtyBytes) })
 	case f.dirtyBytes >= lateWriteBackBytes:
 		// This waits only for the previous write-back, so the flush and the disk work at the same time.
@@ -225,9 +225,9 @@ func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, err
 }
 
-// isLate reports whether the file is a flush that is falling behind the WAL. It
+// isFlushBehindWAL reports whether the file is a flush that is falling behind the WAL. It
 // would stall all writes, which is worse than any queue delay.
-func (f *mainStoreFile) isLate() bool {
+func (f *mainStoreFile) isFlushBehindWAL() bool {
 	walBytes := f.fs.walBytes.Load() - f.startWALBytes
 	return f.category == flushCategory && (flushPace*walBytes > f.sizeBytes+lateWriteBackBytes || f.fs.volume.hasFlushBacklog.Load())
 }
@@ -268,7 +268,7 @@ func (f *mainStoreFile) runSync(sync func() error) (err error) {
 // runScheduled runs an operation that writes the table's dirty bytes.
 func (f *mainStoreFile) runScheduled(operation func() error) error {
 	defer func() { f.dirtyBytes = 0 }()
-	if f.isLate() {
+	if f.isFlushBehindWAL() {
 		return operation()
 	}
 	return f.fs.volume.queue.Run(context.Background(), scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: f.dirtyBytes}, operation)

@@ -26,57 +26,57 @@ func (l spaceLimit) getHeadroomBytes(purpose Purpose) int64 {
 	}
 }
 
-// sharedRoom is a part of the reserve that the groups of a store share. It is guarded by Account.mu.
-type sharedRoom struct {
+// sharedReserve is a part of the reserve that the groups of a store share. It is guarded by Account.mu.
+type sharedReserve struct {
 	measuredBytes int64
 	// remainingBytes also omits the charges that no measurement shows: recent ones, and those above the cap.
 	remainingBytes int64
 }
 
 // updateSize keeps the charges until the room grows, or keepsCharges is false.
-func (r *sharedRoom) updateSize(measuredBytes int64, keepsCharges bool) {
+func (r *sharedReserve) updateSize(measuredBytes int64, keepsCharges bool) {
 	remainingBytes := measuredBytes
 	if keepsCharges {
 		remainingBytes = min(measuredBytes, r.remainingBytes+max(0, measuredBytes-r.measuredBytes))
 	}
-	*r = sharedRoom{measuredBytes, remainingBytes}
+	*r = sharedReserve{measuredBytes, remainingBytes}
 }
 
-type quorumRoom struct {
-	sharedRoom
+type quorumReserve struct {
+	sharedReserve
 	// freeBytes is the part of measuredBytes that is in no ballast.
 	freeBytes int64
 }
 
-func (a *Account) updateQuorumRoomLocked(level SpaceLevel) {
+func (a *Account) updateQuorumReserveLocked(level SpaceLevel) {
 	quota, disk := a.getLimitsLocked()
-	a.quorumRoom.freeBytes = max(0, min(quota.getHeadroomBytes(PurposeQuorum), disk.getHeadroomBytes(PurposeQuorum), a.getInodeLimitLocked().getHeadroomBytes(PurposeQuorum)))
-	a.quorumRoom.updateSize(a.quorumRoom.freeBytes+a.getSpareStartBytesLocked()/2, level >= SpaceExhausted)
-	a.commandRoom.updateSize(a.getCommitRoomBytesLocked()/4*3, level >= SpaceReserveLow)
+	a.quorumReserve.freeBytes = max(0, min(quota.getHeadroomBytes(PurposeQuorum), disk.getHeadroomBytes(PurposeQuorum), a.getInodeLimitLocked().getHeadroomBytes(PurposeQuorum)))
+	a.quorumReserve.updateSize(a.quorumReserve.freeBytes+a.getSpareStartBytesLocked()/2, level >= SpaceExhausted)
+	a.commandReserve.updateSize(a.getCommitRoomBytesLocked()/4*3, level >= SpaceReserveLow)
 }
 
 // HasQuorumRoom reports whether entryBytes in the main store and payloadBytes in side files fit. Side files use no ballast.
 func (a *Account) HasQuorumRoom(entryBytes, payloadBytes int64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return payloadBytes <= a.quorumRoom.freeBytes && entryBytes+payloadBytes <= a.quorumRoom.remainingBytes
+	return payloadBytes <= a.quorumReserve.freeBytes && entryBytes+payloadBytes <= a.quorumReserve.remainingBytes
 }
 
 // ChargeQuorumRoom subtracts entryBytes from the quorum room. A negative value is a refund, which stops at the measured size.
 func (a *Account) ChargeQuorumRoom(entryBytes int64) {
-	a.updateAccount(func() { a.quorumRoom.remainingBytes -= entryBytes })
+	a.updateAccount(func() { a.quorumReserve.remainingBytes -= entryBytes })
 }
 
 // GetCommandRoomBytes returns what remains of the command room.
 func (a *Account) GetCommandRoomBytes() int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return max(0, a.commandRoom.remainingBytes)
+	return max(0, a.commandReserve.remainingBytes)
 }
 
 // ChargeCommandRoom subtracts entryBytes from the command room.
 func (a *Account) ChargeCommandRoom(entryBytes int64) {
-	a.updateAccount(func() { a.commandRoom.remainingBytes -= entryBytes })
+	a.updateAccount(func() { a.commandReserve.remainingBytes -= entryBytes })
 }
 
 // HasBackgroundRoom reports whether a commit that can wait, and that frees space only after a compaction, leaves the ballasts alone (I15).

@@ -22,7 +22,7 @@ type startBallast struct {
 	keptBytes atomic.Int64
 }
 
-func (b *startBallast) measureSpareBytes() int64 { return max(b.measureBytes()-b.keptBytes.Load(), 0) }
+func (b *startBallast) getReleasableBytes() int64 { return max(b.measureBytes()-b.keptBytes.Load(), 0) }
 
 // releaseSpareBytes frees up to releasedBytes, and reports whether it freed space.
 func (b *startBallast) releaseSpareBytes(releasedBytes int64) bool {

@@ -17,12 +17,12 @@ import (
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
-// externalMarker repeats the marker's name in a directory on another device, durably before each commit is acknowledged.
+// externalSyncPositionFile repeats the sync position file's name in a directory on another device, durably before each commit is acknowledged.
 // A missing file only proves nothing, so several stores can share the directory and a cleanup is harmless.
-type externalMarker struct {
+type externalSyncPositionFile struct {
 	// directory is "" if there is none.
 	directory string
-	name      markerName
+	name      syncPositionName
 	// sharedDeviceErr is nil if no image of a device can hold both the stamp and the data. Otherwise the
 	// stamp exposes only a restore of files, and is not synced. It is set by compareWithStamp.
 	sharedDeviceErr error
@@ -30,41 +30,41 @@ type externalMarker struct {
 	device uint64
 }
 
-// stampVerdict is what the external marker says about a store.
-type stampVerdict int
+// positionComparison is what the external sync position file says about a store.
+type positionComparison int
 
 const (
-	stampProvesNothing stampVerdict = iota
-	stampAgrees
-	// stampIsAhead makes the store a copy and not a lost one, so that a cluster can go back to images of all its nodes.
-	stampIsAhead
+	positionUnknown positionComparison = iota
+	positionAgrees
+	// positionIsAhead makes the store possibly outdated and not lost, so that a cluster can go back to images of all its nodes.
+	positionIsAhead
 )
 
 // compareWithStamp finds agreement only with a stamp of the store's last start, which has followed all its commits.
-func (d *Directory) compareWithStamp(store *logstore.Store) (stampVerdict, error) {
+func (d *Directory) compareWithStamp(store *logstore.Store) (positionComparison, error) {
 	e := &d.external
 	stamps, err := e.listNames(d.GetRecord().StoreID)
 	if err != nil || e.directory == "" {
-		return stampProvesNothing, err
+		return positionUnknown, err
 	}
-	markers, listErr := d.listMarkers()
+	positionNames, listErr := d.listSyncPositionFiles()
 	stampID, stampErr := readFileID(e.directory)
 	if err := errors.Join(listErr, stampErr); err != nil {
-		return stampProvesNothing, err
+		return positionUnknown, err
 	}
 	if e.device = stampID.device; !isInMemory(d.fs) {
 		e.sharedDeviceErr = checkSeparateDevices(d.path, e.directory)
 	}
-	verdict := stampProvesNothing
+	verdict := positionUnknown
 	for _, stamp := range stamps {
-		position := parseMarkerName(stamp).position
+		position := parseSyncPositionName(stamp).position
 		if !store.HasReached(position) {
-			return stampIsAhead, nil
+			return positionIsAhead, nil
 		}
 		// Only the last commit, which was not acknowledged, can be missing from a stamp that has followed the store.
 		isOutdated := store.HasReached(logstore.SyncPosition{BootID: position.BootID, SyncCount: position.SyncCount + 2})
-		if e.sharedDeviceErr == nil && !isOutdated && slices.ContainsFunc(markers, func(name string) bool { return parseMarkerName(name).position.BootID == position.BootID }) {
-			verdict = stampAgrees
+		if e.sharedDeviceErr == nil && !isOutdated && slices.ContainsFunc(positionNames, func(name string) bool { return parseSyncPositionName(name).position.BootID == position.BootID }) {
+			verdict = positionAgrees
 		}
 	}
 	return verdict, nil
@@ -90,7 +90,7 @@ func checkSeparateDevices(dataDirectory, stampDirectory string) error {
 }
 
 // isWithin compares inodes, so that links and relative paths make no difference.
-func (e *externalMarker) isWithin(dataDirectory string) bool {
+func (e *externalSyncPositionFile) isWithin(dataDirectory string) bool {
 	dataID, err := readFileID(dataDirectory)
 	for path := e.directory; err == nil && e.directory != ""; path = filepath.Dir(path) {
 		if id, _ := readFileID(path); id == dataID {
@@ -102,7 +102,7 @@ func (e *externalMarker) isWithin(dataDirectory string) bool {
 	return false
 }
 
-func (e *externalMarker) listNames(storeID uint64) (names []string, err error) {
+func (e *externalSyncPositionFile) listNames(storeID uint64) (names []string, err error) {
 	if e.directory == "" {
 		return nil, nil
 	}
@@ -111,7 +111,7 @@ func (e *externalMarker) listNames(storeID uint64) (names []string, err error) {
 	}
 	entries, err := os.ReadDir(e.directory)
 	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), MarkerPrefix) && parseMarkerName(entry.Name()).storeID == storeID {
+		if strings.HasPrefix(entry.Name(), SyncPositionFilePrefix) && parseSyncPositionName(entry.Name()).storeID == storeID {
 			names = append(names, entry.Name())
 		}
 	}
@@ -120,7 +120,7 @@ func (e *externalMarker) listNames(storeID uint64) (names []string, err error) {
 
 // saveName renames the store's file, or replaces it if it is not the expected one.
 // On a full volume it leaves none, because only an outdated one could do harm.
-func (e *externalMarker) saveName(name markerName) error {
+func (e *externalSyncPositionFile) saveName(name syncPositionName) error {
 	if e.directory == "" || name == e.name {
 		return nil
 	}

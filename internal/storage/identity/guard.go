@@ -60,12 +60,12 @@ func (d *Directory) startGuard() error {
 	return err
 }
 
-// Check is CheckFiles that also detects a restore over the directory. It waits for a running rename of the marker.
+// Check is CheckFiles that also detects a restore over the directory. It waits for a running rename of the sync position file.
 func (d *Directory) Check() error {
 	if err := d.CheckFiles(); err != nil {
 		return err
 	}
-	if err := d.checkMarkerIsSole(); err != nil {
+	if err := d.checkSyncPositionFileIsSole(); err != nil {
 		return d.guard.fail(err)
 	}
 	return nil

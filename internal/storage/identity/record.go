@@ -23,21 +23,21 @@ type Record struct {
 	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 	StoreID        uint64 `json:"store_id,string"`
 	ClusterID      uint64 `json:"cluster_id,string"`
-	// Revision counts the updates. The marker repeats it, which exposes a restore of this file alone.
+	// Revision counts the updates. The sync position file repeats it, which exposes a restore of this file alone.
 	Revision uint64 `json:"revision"`
 	// HasMainStore is set once the main store has been created.
 	HasMainStore bool `json:"has_main_store"`
 	// Origin is the inode and birth time of the main store's directory. A copy has another.
 	Origin string `json:"origin"`
-	// IsCopy means that a start was not provably current, so that the store may have forgotten what it told its peers.
+	// MayBeOutdated means that a start was not provably current, so that the store may have forgotten what it told its peers.
 	// Only an operator clears it, because an old copy does not know all the replicas that it has had.
-	IsCopy bool `json:"is_copy,omitempty"`
+	MayBeOutdated bool `json:"is_copy,omitempty"`
 	// ConfirmedBy is ignored. Earlier releases wrote it, also in format 4.
 	ConfirmedBy []uint64 `json:"confirmed_by,omitempty"`
-	// CopyID changes with each start that was not provably current. It is nonzero if IsCopy was set at the last start. See evidenceMask.
+	// UnprovenStartID changes with each start that was not provably current. It is nonzero if MayBeOutdated was set at the last start. See evidenceMask.
 	// MountID is Directory.ReadMountID at that start.
-	CopyID  uint64 `json:"copy_id,string,omitempty"`
-	MountID string `json:"mount_id,omitempty"`
+	UnprovenStartID uint64 `json:"copy_id,string,omitempty"`
+	MountID         string `json:"mount_id,omitempty"`
 	// IsLost makes the next start replace the store with an empty one.
 	IsLost bool `json:"is_lost,omitempty"`
 	// FormerStoreIDs lists the lost stores whose files are kept until their groups no longer need them.

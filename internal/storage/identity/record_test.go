@@ -16,7 +16,7 @@ func createRecordFile(t *testing.T) (*Directory, []byte) {
 	d, err := Open(vfs.NewMem(), "/data", "", nil)
 	require.NoError(t, err)
 	require.NoError(t, d.UpdateRecord(func(r *Record) {
-		*r = Record{FormatVersion: pb.ClusterVersion4, ClusterVersion: pb.ClusterVersion4, StoreID: 1234, ClusterID: 56, HasMainStore: true, IsCopy: true, ConfirmedBy: []uint64{7}}
+		*r = Record{FormatVersion: pb.ClusterVersion4, ClusterVersion: pb.ClusterVersion4, StoreID: 1234, ClusterID: 56, HasMainStore: true, MayBeOutdated: true, ConfirmedBy: []uint64{7}}
 	}))
 	data, err := d.ReadFile(RecordFileName)
 	require.NoError(t, err)
@@ -63,7 +63,7 @@ func TestAlteredRecordIsRefusedExceptForTheDocumentedEdits(t *testing.T) {
 	}
 	record, err := reopenEdited(`"is_copy": true,`, "\r\n")
 	require.NoError(t, err)
-	require.False(t, record.IsCopy)
+	require.False(t, record.MayBeOutdated)
 	record, err = reopenEdited("{", `{"is_lost": true,`)
 	require.NoError(t, err)
 	require.Equal(t, []uint64{1234}, record.FormerStoreIDs)
@@ -77,6 +77,6 @@ func TestRecordOfTheThirdReleaseWithConfirmedByIsMigrated(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, &Record{
 		FormatVersion: pb.MinClusterVersion, ClusterVersion: pb.MinClusterVersion, StoreID: 1234, ClusterID: 56, Revision: 2,
-		HasMainStore: true, IsCopy: true, MountID: "memory",
+		HasMainStore: true, MayBeOutdated: true, MountID: "memory",
 	}, record)
 }

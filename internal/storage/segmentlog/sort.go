@@ -37,7 +37,7 @@ func (l *Log) startSortIfDue(ctx context.Context, p policy) {
 	if p.isForced || p.IsShort || p.AvailableBytes/4 < sortSegmentCount*l.config.SegmentBytes {
 		return
 	}
-	isReplayed := l.isQuietAndReplayed()
+	isReplayed := l.isIdleWithManyShortReads()
 	if !isReplayed && time.Since(l.maintenance.sort.startTime) < roundInterval {
 		return
 	}
@@ -52,7 +52,7 @@ func (l *Log) startSortIfDue(ctx context.Context, p policy) {
 	}
 }
 
-func (l *Log) isQuietAndReplayed() bool {
+func (l *Log) isIdleWithManyShortReads() bool {
 	l.mutex.Lock()
 	isQuiet := time.Since(l.segmentStartTime) >= quietDuration
 	l.mutex.Unlock()

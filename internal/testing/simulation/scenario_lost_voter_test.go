@@ -19,7 +19,7 @@ func (s *scenario) rebootNodes(nodes ...*node) {
 		n.cutPower()
 	}
 	for _, n := range nodes {
-		n.confirmations = &peerConfirmations{copyID: s.allocateID()}
+		n.confirmations = &peerConfirmations{unprovenStartID: s.allocateID()}
 		n.start()
 	}
 }
@@ -133,7 +133,7 @@ func TestDeclarationDoesNotEndTheWaitOfAStoreWithEvidenceOfLostWrites(t *testing
 	runScenario(t, 3, 3, func(_ *testing.T, s *scenario) {
 		s.startOldImageWithoutItsWitness()
 		s.node3.cutPower()
-		s.node3.confirmations.evidenceID = s.node3.confirmations.copyID
+		s.node3.confirmations.evidenceID = s.node3.confirmations.unprovenStartID
 		s.node3.start()
 		declareLost(s.node1, s.node2, s.node3)
 		s.requireNoLeader()
@@ -143,12 +143,12 @@ func TestDeclarationDoesNotEndTheWaitOfAStoreWithEvidenceOfLostWrites(t *testing
 func TestDeclarationEndsTheWaitOfARebootedCopyThatHadCaughtUp(t *testing.T) {
 	runScenario(t, 3, 3, func(_ *testing.T, s *scenario) {
 		s.startFromCopy(s.node3, s.copyDisk(s.node3))
-		s.node3.confirmations.evidenceID = s.node3.confirmations.copyID
+		s.node3.confirmations.evidenceID = s.node3.confirmations.unprovenStartID
 		s.commitAppend(s.node1)
 		s.runFor(stepTimeout)
 		s.node1.cutPower()
 		s.node3.cutPower()
-		s.node3.confirmations.copyID = s.allocateID()
+		s.node3.confirmations.unprovenStartID = s.allocateID()
 		s.node3.start()
 		declareLost(s.node1, s.node2, s.node3)
 		s.commitAppend(s.waitForLeader(2*failoverTimeout, s.node2, s.node3))

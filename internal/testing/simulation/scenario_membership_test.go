@@ -102,7 +102,7 @@ func (s *scenario) copyDisk(n *node) *vfs.MemFS {
 func (s *scenario) startFromCopy(n *node, image *vfs.MemFS) {
 	n.replaceDisk(image)
 	n.votesAtRollback, n.indexesAtRollback = maps.Clone(n.votes), maps.Clone(s.acknowledgedIndexes)
-	n.confirmations = &peerConfirmations{copyID: s.allocateID()}
+	n.confirmations = &peerConfirmations{unprovenStartID: s.allocateID()}
 	n.start()
 }
 

@@ -49,33 +49,33 @@ func (m *member) simulateReboot() {
 
 func (i *faultInjection) getMarkerLinkPath() string { return i.target.Directory + ".marker" }
 
-// linkMarker keeps the inode of the copied marker for restoreImage, because every start creates a new one.
-func (i *faultInjection) linkMarker() error {
-	markers, err := listFiles(i.target.Directory, identity.MarkerPrefix+"*")
-	if err != nil || len(markers) == 0 {
-		return errors.Join(err, fmt.Errorf("node %d has no marker file", i.target.Index))
+// linkSyncPositionFile keeps the inode of the copied sync position file for restoreImage, because every start creates a new one.
+func (i *faultInjection) linkSyncPositionFile() error {
+	positionPaths, err := listFiles(i.target.Directory, identity.SyncPositionFilePrefix+"*")
+	if err != nil || len(positionPaths) == 0 {
+		return errors.Join(err, fmt.Errorf("node %d has no sync position file", i.target.Index))
 	}
-	return os.Link(markers[0], i.getMarkerLinkPath())
+	return os.Link(positionPaths[0], i.getMarkerLinkPath())
 }
 
-// restoreImage keeps the inodes of the main store's directory and of the marker, as a
+// restoreImage keeps the inodes of the main store's directory and of the sync position file, as a
 // block-level snapshot does, so that the node cannot tell it from its current disk after a reboot.
 func (i *faultInjection) restoreImage() error {
 	i.target.simulateReboot()
 	err := i.target.RestoreCopy(devcluster.RestoreByMirrorInPlace)
-	markers, listError := listFiles(i.target.Directory, identity.MarkerPrefix+"*")
-	for _, path := range markers {
+	positionPaths, listError := listFiles(i.target.Directory, identity.SyncPositionFilePrefix+"*")
+	for _, path := range positionPaths {
 		err = errors.Join(err, os.Remove(path), os.Link(i.getMarkerLinkPath(), path))
 	}
 	return errors.Join(err, listError, os.Remove(i.getMarkerLinkPath()))
 }
 
 func (i *faultInjection) injectRollback(ctx context.Context) error {
-	return i.restoreOldCopy(ctx, i.restoreImage, i.linkMarker)
+	return i.restoreOldCopy(ctx, i.restoreImage, i.linkSyncPositionFile)
 }
 
 func (i *faultInjection) injectRollbackBesideLaggingNodes(ctx context.Context) error {
-	return i.restoreBesideLaggingNodes(ctx, i.restoreImage, i.linkMarker)
+	return i.restoreBesideLaggingNodes(ctx, i.restoreImage, i.linkSyncPositionFile)
 }
 
 func (i *faultInjection) injectRestoreBesideLaggingNodes(ctx context.Context) error {

@@ -17,8 +17,8 @@ import (
 
 const damagedGroupsValueName = "damaged_groups"
 
-// damageMemory is the stored list of damaged groups.
-type damageMemory struct {
+// persistedDamagedGroups is the stored list of damaged groups.
+type persistedDamagedGroups struct {
 	mutex    sync.Mutex
 	savedIDs []uint64
 }
