@@ -18,9 +18,14 @@ func (h *harness) appendPayload(name string) {
 	require.NoError(h.t, err)
 }
 
+// setNodeState repeats a request that is refused because the node's record committed around its arrival, as after AddNode.
 func (h *harness) setNodeState(via api.ClusterClient, node *devcluster.Node, state api.NodeState) {
 	h.t.Helper()
-	_, err := via.SetNodeState(h.ctx, &api.SetNodeStateRequest{Address: node.Address, State: state})
+	request := &api.SetNodeStateRequest{Address: node.Address, State: state}
+	_, err := via.SetNodeState(h.ctx, request)
+	if api.AsError(err).GetSuperseded() {
+		_, err = via.SetNodeState(h.ctx, request)
+	}
 	require.NoError(h.t, err)
 }
 

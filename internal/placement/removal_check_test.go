@@ -22,8 +22,7 @@ func TestResizeRepairsUndetectedDamageFromTheVotersThatLeave(t *testing.T) {
 	require.NoError(t, err)
 	// A resize removes the replicas of drained nodes first.
 	for _, node := range h.Nodes[3:] {
-		_, err := via.SetNodeState(h.ctx, &api.SetNodeStateRequest{Address: node.Address, State: api.NodeState_NODE_STATE_DRAINING})
-		require.NoError(t, err)
+		h.setNodeState(via, node, api.NodeState_NODE_STATE_DRAINING)
 	}
 	h.waitUntil(func(t *assert.CollectT) {
 		report, err := via.Verify(h.ctx, &api.VerifyRequest{Prefix: "a"})

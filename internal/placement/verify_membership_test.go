@@ -19,8 +19,7 @@ func TestVerifyPassesRightAfterADecommissionedNodeStops(t *testing.T) {
 	former, err := h.AddNode(h.ctx)
 	require.NoError(t, err)
 	via := h.connect(h.Nodes[0])
-	_, err = via.SetNodeState(h.ctx, &api.SetNodeStateRequest{Address: former.Advertise, State: api.NodeState_NODE_STATE_DECOMMISSIONING})
-	require.NoError(t, err)
+	h.setNodeState(via, former, api.NodeState_NODE_STATE_DECOMMISSIONING)
 	h.waitForStatus(via, func(check *assert.CollectT, status *api.ClusterStatus) {
 		require.Equal(check, api.NodeState_NODE_STATE_DECOMMISSIONED, findNodeStatus(check, status, former).State)
 	})
@@ -59,8 +58,7 @@ func TestVerifyPassesWhileNodesJoinAndLeave(t *testing.T) {
 
 	joined, err := h.AddNode(h.ctx)
 	require.NoError(t, err)
-	_, err = via.SetNodeState(h.ctx, &api.SetNodeStateRequest{Address: former.Advertise, State: api.NodeState_NODE_STATE_DECOMMISSIONING})
-	require.NoError(t, err)
+	h.setNodeState(via, former, api.NodeState_NODE_STATE_DECOMMISSIONING)
 	h.waitForStatus(via, func(check *assert.CollectT, status *api.ClusterStatus) {
 		require.Equal(check, api.NodeState_NODE_STATE_DECOMMISSIONED, findNodeStatus(check, status, former).State)
 	})
