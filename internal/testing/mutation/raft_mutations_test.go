@@ -57,7 +57,7 @@ var raftMutations = []mutation{
 	},
 	{
 		"leader-counts-only-durable-entries", "replica/raftgroup/ready.go",
-		[]edit{{"\t\t\tg.submitWrite(append(", "for _, r := range m.Responses { if r.GetType() == raftpb.MsgAppResp && r.GetTo() == g.id { g.step(r) } }\ng.submitWrite(append("}},
+		[]edit{{"\t\t\tg.submitWrite(append(", "for _, r := range m.Responses { if findKind(0, r.GetType()) == KindAppendResponse && r.GetTo() == g.id { g.step(r) } }\ng.submitWrite(append("}},
 		randomFaults,
 	},
 	{
