@@ -1265,7 +1265,7 @@ type ClusterStatus struct {
 	DefaultRetention      *Retention `protobuf:"bytes,7,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"`
 	// The active cluster version. It rises by itself once every node supports the next one.
 	ClusterVersion uint32 `protobuf:"varint,8,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	// Groups with too many voters in one zone.
+	// Groups with too many voters in one zone or on one host.
 	ZoneViolationGroupCount uint64 `protobuf:"varint,9,opt,name=zone_violation_group_count,json=zoneViolationGroupCount,proto3" json:"zone_violation_group_count,omitempty"`
 	// The 20 worst groups. A caller sees only those that it may read.
 	UnhealthyGroups []*GroupHealth `protobuf:"bytes,10,rep,name=unhealthy_groups,json=unhealthyGroups,proto3" json:"unhealthy_groups,omitempty"`
@@ -1708,7 +1708,7 @@ type NodeStatus struct {
 	HealthChangeCount uint64 `protobuf:"varint,31,opt,name=health_change_count,json=healthChangeCount,proto3" json:"health_change_count,omitempty"`
 	// In a ClusterStatus: live is false only because the meta leader still awaits the node's report.
 	LivenessUnknown bool `protobuf:"varint,32,opt,name=liveness_unknown,json=livenessUnknown,proto3" json:"liveness_unknown,omitempty"`
-	// In a ClusterStatus: state is draining, but the node's latest report, and so leader_count, precedes the drain.
+	// In a ClusterStatus: the node is draining or under maintenance, but its latest report, and so leader_count, precedes the drain.
 	DrainPending bool `protobuf:"varint,33,opt,name=drain_pending,json=drainPending,proto3" json:"drain_pending,omitempty"`
 	// Replicas that have stopped applying entries. Verify and the node's log name the cause.
 	HaltedReplicaCount uint64 `protobuf:"varint,60,opt,name=halted_replica_count,json=haltedReplicaCount,proto3" json:"halted_replica_count,omitempty"`
@@ -1729,8 +1729,12 @@ type NodeStatus struct {
 	UnconfirmedReplicaCount uint64 `protobuf:"varint,120,opt,name=unconfirmed_replica_count,json=unconfirmedReplicaCount,proto3" json:"unconfirmed_replica_count,omitempty"`
 	// The nodes whose logs those replicas wait for.
 	AwaitedAddresses []string `protobuf:"bytes,121,rep,name=awaited_addresses,json=awaitedAddresses,proto3" json:"awaited_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The failure domain below the zone: --host, or in a ClusterStatus else the host part of address.
+	Host string `protobuf:"bytes,130,opt,name=host,proto3" json:"host,omitempty"`
+	// In a ClusterStatus: when the node's reservation ends by the meta leader's clock, or 0 if it has none.
+	MaintenanceDeadlineUnixMs int64 `protobuf:"varint,131,opt,name=maintenance_deadline_unix_ms,json=maintenanceDeadlineUnixMs,proto3" json:"maintenance_deadline_unix_ms,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2085,6 +2089,20 @@ func (x *NodeStatus) GetAwaitedAddresses() []string {
 	return nil
 }
 
+func (x *NodeStatus) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetMaintenanceDeadlineUnixMs() int64 {
+	if x != nil {
+		return x.MaintenanceDeadlineUnixMs
+	}
+	return 0
+}
+
 type SetNodeStateRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -2146,6 +2164,120 @@ func (x *SetNodeStateRequest) GetRemoveZone() bool {
 	return false
 }
 
+// SetMaintenanceRequest names nodes either by addresses, or by zone, host or both.
+type SetMaintenanceRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Zone      string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	Host      string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	// The duration of the reservation, at most 24 hours. 0 ends it.
+	TtlMs         uint64 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaintenanceRequest) Reset() {
+	*x = SetMaintenanceRequest{}
+	mi := &file_api_cluster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaintenanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaintenanceRequest) ProtoMessage() {}
+
+func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
+func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *SetMaintenanceRequest) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *SetMaintenanceRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *SetMaintenanceRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *SetMaintenanceRequest) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+type SetMaintenanceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []*NodeStatus          `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaintenanceResponse) Reset() {
+	*x = SetMaintenanceResponse{}
+	mi := &file_api_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaintenanceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaintenanceResponse) ProtoMessage() {}
+
+func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
+func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *SetMaintenanceResponse) GetNodes() []*NodeStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type OmitLostNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -2155,7 +2287,7 @@ type OmitLostNodeRequest struct {
 
 func (x *OmitLostNodeRequest) Reset() {
 	*x = OmitLostNodeRequest{}
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2167,7 +2299,7 @@ func (x *OmitLostNodeRequest) String() string {
 func (*OmitLostNodeRequest) ProtoMessage() {}
 
 func (x *OmitLostNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2180,7 +2312,7 @@ func (x *OmitLostNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OmitLostNodeRequest.ProtoReflect.Descriptor instead.
 func (*OmitLostNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{25}
+	return file_api_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OmitLostNodeRequest) GetAddress() string {
@@ -2202,7 +2334,7 @@ type OmitLostNodeResponse struct {
 
 func (x *OmitLostNodeResponse) Reset() {
 	*x = OmitLostNodeResponse{}
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2346,7 @@ func (x *OmitLostNodeResponse) String() string {
 func (*OmitLostNodeResponse) ProtoMessage() {}
 
 func (x *OmitLostNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2359,7 @@ func (x *OmitLostNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OmitLostNodeResponse.ProtoReflect.Descriptor instead.
 func (*OmitLostNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{26}
+	return file_api_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OmitLostNodeResponse) GetNode() *NodeStatus {
@@ -2253,7 +2385,7 @@ type CheckSafeToStopRequest struct {
 
 func (x *CheckSafeToStopRequest) Reset() {
 	*x = CheckSafeToStopRequest{}
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2397,7 @@ func (x *CheckSafeToStopRequest) String() string {
 func (*CheckSafeToStopRequest) ProtoMessage() {}
 
 func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2410,7 @@ func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopRequest.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{27}
+	return file_api_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CheckSafeToStopRequest) GetAddress() string {
@@ -2298,7 +2430,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_cluster_proto_msgTypes[28]
+	mi := &file_api_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2442,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[28]
+	mi := &file_api_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2455,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{28}
+	return file_api_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -2350,7 +2482,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2494,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2507,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{29}
+	return file_api_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VerifyRequest) GetPrefix() string {
@@ -2411,7 +2543,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2555,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2568,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{30}
+	return file_api_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VerifyResponse) GetGroupCount() uint64 {
@@ -2553,7 +2685,7 @@ type RecoverGroupRequest struct {
 
 func (x *RecoverGroupRequest) Reset() {
 	*x = RecoverGroupRequest{}
-	mi := &file_api_cluster_proto_msgTypes[31]
+	mi := &file_api_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2697,7 @@ func (x *RecoverGroupRequest) String() string {
 func (*RecoverGroupRequest) ProtoMessage() {}
 
 func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[31]
+	mi := &file_api_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2710,7 @@ func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{31}
+	return file_api_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RecoverGroupRequest) GetGroup() string {
@@ -2664,7 +2796,7 @@ type RecoverGroupResponse struct {
 
 func (x *RecoverGroupResponse) Reset() {
 	*x = RecoverGroupResponse{}
-	mi := &file_api_cluster_proto_msgTypes[32]
+	mi := &file_api_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2676,7 +2808,7 @@ func (x *RecoverGroupResponse) String() string {
 func (*RecoverGroupResponse) ProtoMessage() {}
 
 func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[32]
+	mi := &file_api_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2689,7 +2821,7 @@ func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{32}
+	return file_api_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecoverGroupResponse) GetGroup() string {
@@ -2794,7 +2926,7 @@ type OffsetRange struct {
 
 func (x *OffsetRange) Reset() {
 	*x = OffsetRange{}
-	mi := &file_api_cluster_proto_msgTypes[33]
+	mi := &file_api_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2938,7 @@ func (x *OffsetRange) String() string {
 func (*OffsetRange) ProtoMessage() {}
 
 func (x *OffsetRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[33]
+	mi := &file_api_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2951,7 @@ func (x *OffsetRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetRange.ProtoReflect.Descriptor instead.
 func (*OffsetRange) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{33}
+	return file_api_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *OffsetRange) GetFirstOffset() uint64 {
@@ -2846,7 +2978,7 @@ type RecoverMetaRequest struct {
 
 func (x *RecoverMetaRequest) Reset() {
 	*x = RecoverMetaRequest{}
-	mi := &file_api_cluster_proto_msgTypes[34]
+	mi := &file_api_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +2990,7 @@ func (x *RecoverMetaRequest) String() string {
 func (*RecoverMetaRequest) ProtoMessage() {}
 
 func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[34]
+	mi := &file_api_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +3003,7 @@ func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverMetaRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{34}
+	return file_api_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RecoverMetaRequest) GetAcceptDataLoss() bool {
@@ -2894,7 +3026,7 @@ type RecoverMetaResponse struct {
 
 func (x *RecoverMetaResponse) Reset() {
 	*x = RecoverMetaResponse{}
-	mi := &file_api_cluster_proto_msgTypes[35]
+	mi := &file_api_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3038,7 @@ func (x *RecoverMetaResponse) String() string {
 func (*RecoverMetaResponse) ProtoMessage() {}
 
 func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[35]
+	mi := &file_api_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3051,7 @@ func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverMetaResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{35}
+	return file_api_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecoverMetaResponse) GetGeneration() uint64 {
@@ -2957,7 +3089,7 @@ type RevokedCertificate struct {
 
 func (x *RevokedCertificate) Reset() {
 	*x = RevokedCertificate{}
-	mi := &file_api_cluster_proto_msgTypes[36]
+	mi := &file_api_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3101,7 @@ func (x *RevokedCertificate) String() string {
 func (*RevokedCertificate) ProtoMessage() {}
 
 func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[36]
+	mi := &file_api_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3114,7 @@ func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
 func (*RevokedCertificate) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{36}
+	return file_api_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RevokedCertificate) GetSerial() string {
@@ -3016,7 +3148,7 @@ type RevokedCertificates struct {
 
 func (x *RevokedCertificates) Reset() {
 	*x = RevokedCertificates{}
-	mi := &file_api_cluster_proto_msgTypes[37]
+	mi := &file_api_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3028,7 +3160,7 @@ func (x *RevokedCertificates) String() string {
 func (*RevokedCertificates) ProtoMessage() {}
 
 func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[37]
+	mi := &file_api_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3041,7 +3173,7 @@ func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificates.ProtoReflect.Descriptor instead.
 func (*RevokedCertificates) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{37}
+	return file_api_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokedCertificates) GetCertificates() []*RevokedCertificate {
@@ -3061,7 +3193,7 @@ type ListRevokedCertificatesRequest struct {
 
 func (x *ListRevokedCertificatesRequest) Reset() {
 	*x = ListRevokedCertificatesRequest{}
-	mi := &file_api_cluster_proto_msgTypes[38]
+	mi := &file_api_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3205,7 @@ func (x *ListRevokedCertificatesRequest) String() string {
 func (*ListRevokedCertificatesRequest) ProtoMessage() {}
 
 func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[38]
+	mi := &file_api_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3218,7 @@ func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{38}
+	return file_api_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListRevokedCertificatesRequest) GetOmitNames() bool {
@@ -3225,7 +3357,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"errorCount\x12,\n" +
 	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
 	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\x9c\x0e\n" +
+	"\x14GetNodeStatusRequest\"\xf3\x0e\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -3279,14 +3411,23 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\tkey_bytes\x18d \x01(\x04H\x00R\bkeyBytes\x88\x01\x01\x12*\n" +
 	"\x11cursor_pass_count\x18e \x01(\x04R\x0fcursorPassCount\x12:\n" +
 	"\x19unconfirmed_replica_count\x18x \x01(\x04R\x17unconfirmedReplicaCount\x12+\n" +
-	"\x11awaited_addresses\x18y \x03(\tR\x10awaitedAddressesB\f\n" +
+	"\x11awaited_addresses\x18y \x03(\tR\x10awaitedAddresses\x12\x13\n" +
+	"\x04host\x18\x82\x01 \x01(\tR\x04host\x12@\n" +
+	"\x1cmaintenance_deadline_unix_ms\x18\x83\x01 \x01(\x03R\x19maintenanceDeadlineUnixMsB\f\n" +
 	"\n" +
 	"_key_bytes\"}\n" +
 	"\x13SetNodeStateRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x1f\n" +
 	"\vremove_zone\x18\x03 \x01(\bR\n" +
-	"removeZone\"/\n" +
+	"removeZone\"t\n" +
+	"\x15SetMaintenanceRequest\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x12\x15\n" +
+	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMs\"F\n" +
+	"\x16SetMaintenanceResponse\x12,\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x16.sidelog.v1.NodeStatusR\x05nodes\"/\n" +
 	"\x13OmitLostNodeRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"c\n" +
 	"\x14OmitLostNodeResponse\x12*\n" +
@@ -3369,7 +3510,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x1e\n" +
 	"\x1aNODE_STATE_DECOMMISSIONING\x10\x02\x12\x1d\n" +
 	"\x19NODE_STATE_DECOMMISSIONED\x10\x03\x12\x13\n" +
-	"\x0fNODE_STATE_LOST\x10\x042\x94\r\n" +
+	"\x0fNODE_STATE_LOST\x10\x042\xed\r\n" +
 	"\aCluster\x129\n" +
 	"\x04Init\x12\x17.sidelog.v1.InitRequest\x1a\x18.sidelog.v1.InitResponse\x12C\n" +
 	"\fCreateGroups\x12\x1f.sidelog.v1.CreateGroupsRequest\x1a\x12.sidelog.v1.Routes\x12N\n" +
@@ -3389,7 +3530,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\rGetNodeStatus\x12 .sidelog.v1.GetNodeStatusRequest\x1a\x16.sidelog.v1.NodeStatus\x12G\n" +
 	"\fSetNodeState\x12\x1f.sidelog.v1.SetNodeStateRequest\x1a\x16.sidelog.v1.NodeStatus\x12Q\n" +
 	"\fOmitLostNode\x12\x1f.sidelog.v1.OmitLostNodeRequest\x1a .sidelog.v1.OmitLostNodeResponse\x12Z\n" +
-	"\x0fCheckSafeToStop\x12\".sidelog.v1.CheckSafeToStopRequest\x1a#.sidelog.v1.CheckSafeToStopResponse\x12?\n" +
+	"\x0fCheckSafeToStop\x12\".sidelog.v1.CheckSafeToStopRequest\x1a#.sidelog.v1.CheckSafeToStopResponse\x12W\n" +
+	"\x0eSetMaintenance\x12!.sidelog.v1.SetMaintenanceRequest\x1a\".sidelog.v1.SetMaintenanceResponse\x12?\n" +
 	"\x06Verify\x12\x19.sidelog.v1.VerifyRequest\x1a\x1a.sidelog.v1.VerifyResponse\x12Q\n" +
 	"\fRecoverGroup\x12\x1f.sidelog.v1.RecoverGroupRequest\x1a .sidelog.v1.RecoverGroupResponse\x12N\n" +
 	"\vRecoverMeta\x12\x1e.sidelog.v1.RecoverMetaRequest\x1a\x1f.sidelog.v1.RecoverMetaResponse\x12T\n" +
@@ -3409,7 +3551,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_api_cluster_proto_goTypes = []any{
 	(NodeState)(0),                         // 0: sidelog.v1.NodeState
 	(*InitRequest)(nil),                    // 1: sidelog.v1.InitRequest
@@ -3437,96 +3579,101 @@ var file_api_cluster_proto_goTypes = []any{
 	(*GetNodeStatusRequest)(nil),           // 23: sidelog.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),                     // 24: sidelog.v1.NodeStatus
 	(*SetNodeStateRequest)(nil),            // 25: sidelog.v1.SetNodeStateRequest
-	(*OmitLostNodeRequest)(nil),            // 26: sidelog.v1.OmitLostNodeRequest
-	(*OmitLostNodeResponse)(nil),           // 27: sidelog.v1.OmitLostNodeResponse
-	(*CheckSafeToStopRequest)(nil),         // 28: sidelog.v1.CheckSafeToStopRequest
-	(*CheckSafeToStopResponse)(nil),        // 29: sidelog.v1.CheckSafeToStopResponse
-	(*VerifyRequest)(nil),                  // 30: sidelog.v1.VerifyRequest
-	(*VerifyResponse)(nil),                 // 31: sidelog.v1.VerifyResponse
-	(*RecoverGroupRequest)(nil),            // 32: sidelog.v1.RecoverGroupRequest
-	(*RecoverGroupResponse)(nil),           // 33: sidelog.v1.RecoverGroupResponse
-	(*OffsetRange)(nil),                    // 34: sidelog.v1.OffsetRange
-	(*RecoverMetaRequest)(nil),             // 35: sidelog.v1.RecoverMetaRequest
-	(*RecoverMetaResponse)(nil),            // 36: sidelog.v1.RecoverMetaResponse
-	(*RevokedCertificate)(nil),             // 37: sidelog.v1.RevokedCertificate
-	(*RevokedCertificates)(nil),            // 38: sidelog.v1.RevokedCertificates
-	(*ListRevokedCertificatesRequest)(nil), // 39: sidelog.v1.ListRevokedCertificatesRequest
-	(*Error)(nil),                          // 40: sidelog.v1.Error
-	(Placement)(0),                         // 41: sidelog.v1.Placement
-	(*Retention)(nil),                      // 42: sidelog.v1.Retention
-	(*Overview)(nil),                       // 43: sidelog.v1.Overview
-	(*GroupOverview)(nil),                  // 44: sidelog.v1.GroupOverview
+	(*SetMaintenanceRequest)(nil),          // 26: sidelog.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil),         // 27: sidelog.v1.SetMaintenanceResponse
+	(*OmitLostNodeRequest)(nil),            // 28: sidelog.v1.OmitLostNodeRequest
+	(*OmitLostNodeResponse)(nil),           // 29: sidelog.v1.OmitLostNodeResponse
+	(*CheckSafeToStopRequest)(nil),         // 30: sidelog.v1.CheckSafeToStopRequest
+	(*CheckSafeToStopResponse)(nil),        // 31: sidelog.v1.CheckSafeToStopResponse
+	(*VerifyRequest)(nil),                  // 32: sidelog.v1.VerifyRequest
+	(*VerifyResponse)(nil),                 // 33: sidelog.v1.VerifyResponse
+	(*RecoverGroupRequest)(nil),            // 34: sidelog.v1.RecoverGroupRequest
+	(*RecoverGroupResponse)(nil),           // 35: sidelog.v1.RecoverGroupResponse
+	(*OffsetRange)(nil),                    // 36: sidelog.v1.OffsetRange
+	(*RecoverMetaRequest)(nil),             // 37: sidelog.v1.RecoverMetaRequest
+	(*RecoverMetaResponse)(nil),            // 38: sidelog.v1.RecoverMetaResponse
+	(*RevokedCertificate)(nil),             // 39: sidelog.v1.RevokedCertificate
+	(*RevokedCertificates)(nil),            // 40: sidelog.v1.RevokedCertificates
+	(*ListRevokedCertificatesRequest)(nil), // 41: sidelog.v1.ListRevokedCertificatesRequest
+	(*Error)(nil),                          // 42: sidelog.v1.Error
+	(Placement)(0),                         // 43: sidelog.v1.Placement
+	(*Retention)(nil),                      // 44: sidelog.v1.Retention
+	(*Overview)(nil),                       // 45: sidelog.v1.Overview
+	(*GroupOverview)(nil),                  // 46: sidelog.v1.GroupOverview
 }
 var file_api_cluster_proto_depIdxs = []int32{
-	40, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
+	42, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
 	3,  // 1: sidelog.v1.Routes.routes:type_name -> sidelog.v1.Route
-	41, // 2: sidelog.v1.CreateGroupsRequest.placement:type_name -> sidelog.v1.Placement
+	43, // 2: sidelog.v1.CreateGroupsRequest.placement:type_name -> sidelog.v1.Placement
 	3,  // 3: sidelog.v1.RouteChanges.removed:type_name -> sidelog.v1.Route
 	3,  // 4: sidelog.v1.RouteChanges.routes:type_name -> sidelog.v1.Route
 	16, // 5: sidelog.v1.GroupIDHistory.ranges:type_name -> sidelog.v1.GroupIDRange
 	24, // 6: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
-	42, // 7: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
+	44, // 7: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
 	21, // 8: sidelog.v1.ClusterStatus.unhealthy_groups:type_name -> sidelog.v1.GroupHealth
 	21, // 9: sidelog.v1.ClusterStatus.meta_group:type_name -> sidelog.v1.GroupHealth
 	22, // 10: sidelog.v1.ClusterStatus.verification:type_name -> sidelog.v1.VerificationStatus
 	17, // 11: sidelog.v1.ClusterStatus.group_id_history:type_name -> sidelog.v1.GroupIDHistory
-	43, // 12: sidelog.v1.ClusterStatus.overview:type_name -> sidelog.v1.Overview
-	31, // 13: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
+	45, // 12: sidelog.v1.ClusterStatus.overview:type_name -> sidelog.v1.Overview
+	33, // 13: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
 	0,  // 14: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
 	0,  // 15: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
-	24, // 16: sidelog.v1.OmitLostNodeResponse.node:type_name -> sidelog.v1.NodeStatus
-	34, // 17: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
-	34, // 18: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
-	37, // 19: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
-	1,  // 20: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
-	5,  // 21: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
-	6,  // 22: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
-	8,  // 23: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
-	9,  // 24: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
-	10, // 25: sidelog.v1.Cluster.WatchRoutes:input_type -> sidelog.v1.WatchRoutesRequest
-	12, // 26: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
-	13, // 27: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
-	14, // 28: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
-	42, // 29: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
-	15, // 30: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
-	18, // 31: sidelog.v1.Cluster.GetOverview:input_type -> sidelog.v1.GetOverviewRequest
-	19, // 32: sidelog.v1.Cluster.GetGroupOverview:input_type -> sidelog.v1.GetGroupOverviewRequest
-	23, // 33: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
-	25, // 34: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
-	26, // 35: sidelog.v1.Cluster.OmitLostNode:input_type -> sidelog.v1.OmitLostNodeRequest
-	28, // 36: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
-	30, // 37: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
-	32, // 38: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
-	35, // 39: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
-	37, // 40: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
-	39, // 41: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
-	2,  // 42: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 43: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 44: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 45: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 46: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	11, // 47: sidelog.v1.Cluster.WatchRoutes:output_type -> sidelog.v1.RouteChanges
-	3,  // 48: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	3,  // 49: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
-	3,  // 50: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
-	42, // 51: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	20, // 52: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	20, // 53: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
-	44, // 54: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
-	24, // 55: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	24, // 56: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	27, // 57: sidelog.v1.Cluster.OmitLostNode:output_type -> sidelog.v1.OmitLostNodeResponse
-	29, // 58: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	31, // 59: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	33, // 60: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
-	36, // 61: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
-	38, // 62: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
-	38, // 63: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
-	42, // [42:64] is the sub-list for method output_type
-	20, // [20:42] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	24, // 16: sidelog.v1.SetMaintenanceResponse.nodes:type_name -> sidelog.v1.NodeStatus
+	24, // 17: sidelog.v1.OmitLostNodeResponse.node:type_name -> sidelog.v1.NodeStatus
+	36, // 18: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
+	36, // 19: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
+	39, // 20: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
+	1,  // 21: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
+	5,  // 22: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
+	6,  // 23: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
+	8,  // 24: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
+	9,  // 25: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
+	10, // 26: sidelog.v1.Cluster.WatchRoutes:input_type -> sidelog.v1.WatchRoutesRequest
+	12, // 27: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
+	13, // 28: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
+	14, // 29: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
+	44, // 30: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
+	15, // 31: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
+	18, // 32: sidelog.v1.Cluster.GetOverview:input_type -> sidelog.v1.GetOverviewRequest
+	19, // 33: sidelog.v1.Cluster.GetGroupOverview:input_type -> sidelog.v1.GetGroupOverviewRequest
+	23, // 34: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
+	25, // 35: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
+	28, // 36: sidelog.v1.Cluster.OmitLostNode:input_type -> sidelog.v1.OmitLostNodeRequest
+	30, // 37: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
+	26, // 38: sidelog.v1.Cluster.SetMaintenance:input_type -> sidelog.v1.SetMaintenanceRequest
+	32, // 39: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
+	34, // 40: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
+	37, // 41: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
+	39, // 42: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
+	41, // 43: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
+	2,  // 44: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 45: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 46: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 47: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 48: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	11, // 49: sidelog.v1.Cluster.WatchRoutes:output_type -> sidelog.v1.RouteChanges
+	3,  // 50: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	3,  // 51: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
+	3,  // 52: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
+	44, // 53: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	20, // 54: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	20, // 55: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
+	46, // 56: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
+	24, // 57: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	24, // 58: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	29, // 59: sidelog.v1.Cluster.OmitLostNode:output_type -> sidelog.v1.OmitLostNodeResponse
+	31, // 60: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	27, // 61: sidelog.v1.Cluster.SetMaintenance:output_type -> sidelog.v1.SetMaintenanceResponse
+	33, // 62: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	35, // 63: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	38, // 64: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	40, // 65: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
+	40, // 66: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
+	44, // [44:67] is the sub-list for method output_type
+	21, // [21:44] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -3538,14 +3685,14 @@ func file_api_cluster_proto_init() {
 	file_api_log_proto_init()
 	file_api_overview_proto_init()
 	file_api_cluster_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_cluster_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

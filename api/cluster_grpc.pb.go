@@ -36,6 +36,7 @@ const (
 	Cluster_SetNodeState_FullMethodName            = "/sidelog.v1.Cluster/SetNodeState"
 	Cluster_OmitLostNode_FullMethodName            = "/sidelog.v1.Cluster/OmitLostNode"
 	Cluster_CheckSafeToStop_FullMethodName         = "/sidelog.v1.Cluster/CheckSafeToStop"
+	Cluster_SetMaintenance_FullMethodName          = "/sidelog.v1.Cluster/SetMaintenance"
 	Cluster_Verify_FullMethodName                  = "/sidelog.v1.Cluster/Verify"
 	Cluster_RecoverGroup_FullMethodName            = "/sidelog.v1.Cluster/RecoverGroup"
 	Cluster_RecoverMeta_FullMethodName             = "/sidelog.v1.Cluster/RecoverMeta"
@@ -83,6 +84,9 @@ type ClusterClient interface {
 	// It fails with CODE_CONFLICT if a node reaches the awaited one.
 	OmitLostNode(ctx context.Context, in *OmitLostNodeRequest, opts ...grpc.CallOption) (*OmitLostNodeResponse, error)
 	CheckSafeToStop(ctx context.Context, in *CheckSafeToStopRequest, opts ...grpc.CallOption) (*CheckSafeToStopResponse, error)
+	// SetMaintenance reserves nodes for a stop, or ends their reservation. A reservation fails with
+	// CODE_CONFLICT unless every group keeps a healthy majority without all reserved nodes.
+	SetMaintenance(ctx context.Context, in *SetMaintenanceRequest, opts ...grpc.CallOption) (*SetMaintenanceResponse, error)
 	// Verify makes every replica recount, check its files and compare its log
 	// with its peers.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error)
@@ -286,6 +290,16 @@ func (c *clusterClient) CheckSafeToStop(ctx context.Context, in *CheckSafeToStop
 	return out, nil
 }
 
+func (c *clusterClient) SetMaintenance(ctx context.Context, in *SetMaintenanceRequest, opts ...grpc.CallOption) (*SetMaintenanceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetMaintenanceResponse)
+	err := c.cc.Invoke(ctx, Cluster_SetMaintenance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(VerifyResponse)
@@ -376,6 +390,9 @@ type ClusterServer interface {
 	// It fails with CODE_CONFLICT if a node reaches the awaited one.
 	OmitLostNode(context.Context, *OmitLostNodeRequest) (*OmitLostNodeResponse, error)
 	CheckSafeToStop(context.Context, *CheckSafeToStopRequest) (*CheckSafeToStopResponse, error)
+	// SetMaintenance reserves nodes for a stop, or ends their reservation. A reservation fails with
+	// CODE_CONFLICT unless every group keeps a healthy majority without all reserved nodes.
+	SetMaintenance(context.Context, *SetMaintenanceRequest) (*SetMaintenanceResponse, error)
 	// Verify makes every replica recount, check its files and compare its log
 	// with its peers.
 	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
@@ -450,6 +467,9 @@ func (UnimplementedClusterServer) OmitLostNode(context.Context, *OmitLostNodeReq
 }
 func (UnimplementedClusterServer) CheckSafeToStop(context.Context, *CheckSafeToStopRequest) (*CheckSafeToStopResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckSafeToStop not implemented")
+}
+func (UnimplementedClusterServer) SetMaintenance(context.Context, *SetMaintenanceRequest) (*SetMaintenanceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetMaintenance not implemented")
 }
 func (UnimplementedClusterServer) Verify(context.Context, *VerifyRequest) (*VerifyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -786,6 +806,24 @@ func _Cluster_CheckSafeToStop_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_SetMaintenance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetMaintenanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).SetMaintenance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_SetMaintenance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).SetMaintenance(ctx, req.(*SetMaintenanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_Verify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VerifyRequest)
 	if err := dec(in); err != nil {
@@ -946,6 +984,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckSafeToStop",
 			Handler:    _Cluster_CheckSafeToStop_Handler,
+		},
+		{
+			MethodName: "SetMaintenance",
+			Handler:    _Cluster_SetMaintenance_Handler,
 		},
 		{
 			MethodName: "Verify",

@@ -49,9 +49,11 @@ func buildNodeRows(nodes ...*api.NodeStatus) [][]any {
 				node.GetSideFileCount(), formatSize(node.GetDiskAvailableBytes()), node.GetSpace(),
 			}
 		}
-		rows = append(rows, append([]any{
-			node.GetAddress(), api.FormatID(node.GetStoreId()), cmp.Or(node.GetZone(), "-"), formatEnumName(node.GetState().String()), formatLiveness(node),
-		}, figures...))
+		state := formatEnumName(node.GetState().String())
+		if node.IsUnderMaintenance() && node.GetState() == api.NodeState_NODE_STATE_ACTIVE {
+			state = "maintenance"
+		}
+		rows = append(rows, append([]any{node.GetAddress(), api.FormatID(node.GetStoreId()), cmp.Or(node.GetZone(), "-"), state, formatLiveness(node)}, figures...))
 	}
 	if slices.ContainsFunc(nodes, func(node *api.NodeStatus) bool { return node.KeyBytes != nil }) {
 		rows[0] = append(rows[0], "KEYS")
@@ -243,7 +245,7 @@ func newSafeToStopCommand(options *globalOptions) *cobra.Command {
 	var wait bool
 	command := &cobra.Command{
 		Use:   "safe-to-stop ADDRESS",
-		Short: "Exit with 0 if every group keeps a healthy majority without the node",
+		Short: "Exit with 0 if every group keeps a healthy majority without the node and those under maintenance",
 		Args:  requireArgs(1, 1),
 		RunE: options.withClient(func(ctx context.Context, s *session, args []string) error {
 			var response *api.CheckSafeToStopResponse

@@ -65,7 +65,7 @@ func newRootCommand(args ...string) *cobra.Command {
 		newVersionCommand(options),
 	)
 	for _, newCommand := range []func(*globalOptions) *cobra.Command{
-		newInitCommand, newStatusCommand, newNodeCommand, newVerifyCommand,
+		newInitCommand, newStatusCommand, newNodeCommand, newMaintenanceCommand, newVerifyCommand,
 		newGroupCommand, newRetentionCommand, newCursorCommand, newSnapshotCommand,
 		newAppendCommand, newImportStatusCommand, newReadCommand, newTruncateCommand,
 		newBackupCommand, newRestoreCommand, newRecoverCommand,

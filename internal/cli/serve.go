@@ -48,6 +48,7 @@ func newServeCommand() *cobra.Command {
 	flags.StringVar(&config.Advertise, "advertise", "", "`HOST:PORT` by which others reach this node (default: --listen)")
 	flags.StringSliceVar(&config.Join, "join", nil, "`addresses` of a few nodes of the cluster, separated by commas")
 	flags.StringVar(&config.Zone, "zone", "", "failure domain; a group's replicas are spread over zones")
+	flags.StringVar(&config.Host, "host", "", "failure domain below the zone: the `name` of the machine, if it runs several nodes (default: the host part of --advertise)")
 	addSizeFlag(flags, &config.MaxDiskBytes, "max-disk", 0, "limit on the data directory (default: the file system's free space)")
 	addSizeFlag(flags, &config.MaxRecordBytes, "max-record", api.DefaultMaxRecordBytes, "limit on one record")
 	addSizeFlag(flags, &config.MemoryBytes, "memory", 0, "limit on resident memory (default: half of the machine's or cgroup's, at most 2.1GiB plus 17KiB per replica)")

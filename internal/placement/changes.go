@@ -86,10 +86,7 @@ func (t *changeTable) checkUnchanged(key settingKey, version uint64) error {
 // changeSetting runs change under the lock, unless that would undo a later request. isInEffect means that the committed
 // setting has the requested value. change must then still write the setting, so that it supersedes the earlier requests.
 func (l *leader) changeSetting(ctx context.Context, key settingKey, isInEffect bool, change func() error) error {
-	if l.pendingRounds[key] > l.committedRound {
-		return errChangePending
-	}
-	if err := l.service.changes.checkUnchanged(key, catalogversion.GetVersion(ctx)); err != nil && !isInEffect {
+	if err := l.checkChange(ctx, key, isInEffect); err != nil {
 		return err
 	}
 	if err := change(); err != nil {
@@ -97,6 +94,16 @@ func (l *leader) changeSetting(ctx context.Context, key settingKey, isInEffect b
 	}
 	l.pendingRounds[key] = l.plannedRound + 1
 	return nil
+}
+
+// checkChange is the check of changeSetting.
+func (l *leader) checkChange(ctx context.Context, key settingKey, isInEffect bool) error {
+	if l.pendingRounds[key] > l.committedRound {
+		return errChangePending
+	} else if isInEffect {
+		return nil
+	}
+	return l.service.changes.checkUnchanged(key, catalogversion.GetVersion(ctx))
 }
 
 // checkCreation refuses to create a group whose name was freed after the request began. It needs the lock.

@@ -82,7 +82,7 @@ func countProblems(verdict health.Verdict, problems ...pb.Problem) (count int) {
 	return count
 }
 
-// CheckSafeToStop reports whether every group keeps a majority of healthy voters that reach each other without the node.
+// CheckSafeToStop reports whether every group keeps a majority of healthy voters that reach each other without the node and those under maintenance.
 func (s *Service) CheckSafeToStop(ctx context.Context, request *api.CheckSafeToStopRequest) (*api.CheckSafeToStopResponse, error) {
 	return runOnLeader(ctx, s, request, (*leader).checkSafeToStop, api.ClusterClient.CheckSafeToStop)
 }
@@ -92,20 +92,30 @@ func (l *leader) checkSafeToStop(ctx context.Context, request *api.CheckSafeToSt
 	if err != nil {
 		return nil, err
 	}
-	var stoppedID uint64
-	var isUnknown bool
+	var storeID uint64
+	if l.inspect(func(c *control.Controller) { storeID, err = c.FindStore(request.Address) }); err != nil {
+		return nil, err
+	}
+	reason, err := l.findStopRisk(ctx, []uint64{storeID})
+	return &api.CheckSafeToStopResponse{Safe: reason == "", Reason: reason}, err
+}
+
+// findStopRisk returns "" if each group with a member on storeIDs keeps a healthy,
+// connected majority without those stores and the ones under maintenance.
+func (l *leader) findStopRisk(ctx context.Context, storeIDs []uint64) (reason string, _ error) {
+	var reservedIDs, stoppedIDs []uint64
 	isSafe := func(verdict health.Verdict) bool {
-		return verdict.CountHealthyWithout(stoppedID) > verdict.VoterCount/2
+		return verdict.CountHealthyWithout(stoppedIDs...) > verdict.VoterCount/2
 	}
 	query := healthQuery{addresses: map[uint64]string{}, needsSpace: true, isFinal: func(verdict health.Verdict) bool {
 		// A healthy voter of a busy group looks like this for a moment.
 		return isSafe(verdict) || countProblems(verdict, pb.Problem_PROBLEM_LAGGING, pb.Problem_PROBLEM_UNCONFIRMED) == 0
 	}}
+	var isUnknown bool
 	l.inspect(func(c *control.Controller) {
-		stoppedID, err = c.FindStore(request.Address)
-		isUnknown = c.IsLivenessUnknown(stoppedID)
+		reservedIDs, isUnknown = c.ListReservedStores(), slices.ContainsFunc(storeIDs, c.IsLivenessUnknown)
 		for groupID, config := range c.ListConfigs() {
-			if config.FindStore(stoppedID) == nil {
+			if !slices.ContainsFunc(config.Members, func(member *pb.Member) bool { return slices.Contains(storeIDs, member.StoreId) }) {
 				continue
 			}
 			query.groupIDs = append(query.groupIDs, groupID)
@@ -114,27 +124,36 @@ func (l *leader) checkSafeToStop(ctx context.Context, request *api.CheckSafeToSt
 			}
 		}
 	})
-	if err != nil {
-		return nil, err
-	}
 	// The catalog may lack a membership change that only the node's report reveals.
 	if isUnknown {
-		return &api.CheckSafeToStopResponse{Reason: "not known yet: the node has not reported its replicas to the meta leader"}, nil
+		return "not known yet: the node has not reported its replicas to the meta leader", nil
 	}
-	verdicts := l.queryHealth(ctx, query)
-	sorted := slices.SortedFunc(maps.Values(verdicts), func(x, y health.Verdict) int { return cmp.Compare(x.Config.GroupId, y.Config.GroupId) })
+	stoppedIDs = slices.Concat(storeIDs, reservedIDs)
+	subject := "this node"
+	if len(storeIDs) > 1 {
+		subject = "these nodes"
+	}
+	sorted := slices.SortedFunc(maps.Values(l.queryHealth(ctx, query)), func(x, y health.Verdict) int { return cmp.Compare(x.Config.GroupId, y.Config.GroupId) })
 	dependent := slices.DeleteFunc(slices.Clone(sorted), isSafe)
 	if len(dependent) == 0 {
-		reason := l.service.describeDisconnectedGroups(ctx, sorted, stoppedID, query.addresses)
-		return &api.CheckSafeToStopResponse{Safe: reason == "", Reason: reason}, ctx.Err()
+		if dependent, cut := l.service.listDisconnectedGroups(ctx, sorted, stoppedIDs, query.addresses); len(dependent) > 0 {
+			reason = fmt.Sprintf("%d groups depend on %s; group %q would have no connected majority: %s cannot reach %s",
+				len(dependent), subject, dependent[0].Config.Name, query.addresses[cut.sourceID], query.addresses[cut.targetID])
+		}
+		return reason, ctx.Err()
 	}
 	first := dependent[0]
-	reason := fmt.Sprintf("%d groups depend on this node; group %q would have %d of %d voters healthy",
-		len(dependent), first.Config.Name, first.CountHealthyWithout(stoppedID), first.VoterCount)
+	reason = fmt.Sprintf("%d groups depend on %s; group %q would have %d of %d voters healthy",
+		len(dependent), subject, first.Config.Name, first.CountHealthyWithout(stoppedIDs...), first.VoterCount)
 	l.inspect(func(c *control.Controller) {
 		if causes := first.Describe(c.GetAddress); causes != "" {
 			reason += ": " + causes
 		}
+		for _, storeID := range reservedIDs {
+			if first.Config.FindStore(storeID) != nil && !slices.Contains(storeIDs, storeID) {
+				reason += "; " + c.GetAddress(storeID) + " is under maintenance"
+			}
+		}
 	})
-	return &api.CheckSafeToStopResponse{Reason: reason}, ctx.Err()
+	return reason, ctx.Err()
 }

@@ -16,7 +16,7 @@ func (s *Service) GetNodeStatus(context.Context, *api.GetNodeStatusRequest) (*ap
 
 func (s *Service) getNodeStatus() *api.NodeStatus {
 	status := s.node.GetStatus()
-	status.Address, status.Zone, status.Live = s.config.Address, s.config.Zone, true
+	status.Address, status.Zone, status.Host, status.Live = s.config.Address, s.config.Zone, s.config.Host, true
 	status.StoreId, status.ClusterId = s.node.StoreID(), s.node.ClusterID()
 	return status
 }

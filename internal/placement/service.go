@@ -47,7 +47,8 @@ type Config struct {
 	Node Node
 	// Address is where other nodes reach this one.
 	Address string
-	Zone    string
+	// Zone and Host name the node's failure domains. Host defaults to the host part of Address.
+	Zone, Host string
 	// Join lists addresses of the cluster's nodes. It may include Address.
 	Join []string
 	// DialOptions must include the transport credentials of a peer.

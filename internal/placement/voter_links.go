@@ -5,7 +5,6 @@ package placement
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -51,14 +50,14 @@ func (links linkSet) hasConnectedSubset(storeIDs []uint64, size int) bool {
 	return false
 }
 
-// describeDisconnectedGroups returns "" if each group of verdicts, which all have a healthy majority without stoppedID,
-// has one whose voters reach each other. Failed probes are repeated for pb.MaxReplicaLag.
-func (s *Service) describeDisconnectedGroups(ctx context.Context, verdicts []health.Verdict, stoppedID uint64, addresses map[uint64]string) string {
+// listDisconnectedGroups returns those of verdicts, which all have a healthy majority without stoppedIDs, that have none
+// whose voters reach each other, and a cut link of the first. Failed probes are repeated for pb.MaxReplicaLag.
+func (s *Service) listDisconnectedGroups(ctx context.Context, verdicts []health.Verdict, stoppedIDs []uint64, addresses map[uint64]string) ([]health.Verdict, link) {
 	links, deadline := linkSet{}, time.Now().Add(pb.MaxReplicaLag)
 	for delay := minHealthRetryDelay; ; delay = min(2*delay, maxHealthRetryDelay) {
 		missing := linkSet{}
 		for _, verdict := range verdicts {
-			for _, probed := range links.listMissing(verdict.ListHealthyWithout(stoppedID)) {
+			for _, probed := range links.listMissing(verdict.ListHealthyWithout(stoppedIDs...)) {
 				missing[probed] = true
 			}
 		}
@@ -67,15 +66,13 @@ func (s *Service) describeDisconnectedGroups(ctx context.Context, verdicts []hea
 			links[probed[i]] = isWorking
 		}
 		verdicts = slices.DeleteFunc(verdicts, func(verdict health.Verdict) bool {
-			return links.hasConnectedSubset(verdict.ListHealthyWithout(stoppedID), verdict.VoterCount/2+1)
+			return links.hasConnectedSubset(verdict.ListHealthyWithout(stoppedIDs...), verdict.VoterCount/2+1)
 		})
 		if len(verdicts) == 0 {
-			return ""
+			return nil, link{}
 		}
 		if !time.Now().Before(deadline) || !wakeup.Sleep(ctx, delay) {
-			cut := links.listMissing(verdicts[0].ListHealthyWithout(stoppedID))[0]
-			return fmt.Sprintf("%d groups depend on this node; group %q would have no connected majority: %s cannot reach %s",
-				len(verdicts), verdicts[0].Config.Name, addresses[cut.sourceID], addresses[cut.targetID])
+			return verdicts, links.listMissing(verdicts[0].ListHealthyWithout(stoppedIDs...))[0]
 		}
 	}
 }

@@ -54,6 +54,7 @@ var rules = map[string]rule{
 	api.Cluster_SetDefaultRetention_FullMethodName: requireOnCluster(security.RoleAdmin),
 	api.Cluster_SetNodeState_FullMethodName:        requireOnCluster(security.RoleAdmin),
 	api.Cluster_OmitLostNode_FullMethodName:        requireOnCluster(security.RoleAdmin),
+	api.Cluster_SetMaintenance_FullMethodName:      requireOnCluster(security.RoleAdmin),
 	api.Cluster_CheckSafeToStop_FullMethodName:     requireOnCluster(security.RoleAdmin),
 
 	api.Cluster_RevokeCertificate_FullMethodName:       requireOnCluster(security.RoleAdmin),

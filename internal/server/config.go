@@ -29,7 +29,8 @@ type Config struct {
 	Listen string
 	// Advertise is the address that peers and clients dial. It defaults to the bound address.
 	Advertise string
-	Zone      string
+	// Zone and Host are optional; see placement.Config.
+	Zone, Host string
 	// Join lists addresses of nodes in the cluster.
 	Join []string
 	// StampDirectory and TrustsDisk are optional; see node.Config.

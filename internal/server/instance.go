@@ -63,6 +63,7 @@ func (s *server) openInstance() (*instance, error) {
 		Node:             opened,
 		Address:          config.Advertise,
 		Zone:             config.Zone,
+		Host:             config.Host,
 		Join:             config.Join,
 		DialOptions:      append(s.getGRPCDialOptions(), grpc.WithChainUnaryInterceptor(attachAdminOrigin)),
 		DeadAfter:        config.DeadAfter,

@@ -35,7 +35,7 @@ const (
 	// Suspected stores are unreachable, but not yet for long enough to count as dead.
 	Suspected
 	// Avoided stores are draining, degraded, or low on space or memory. They get a replica only if that
-	// improves a group's zone spread, or there is no other store.
+	// improves a group's spread, or there is no other store.
 	Avoided
 	// Filling stores hold more than their share of the bytes. They are chosen only before Avoided ones.
 	Filling
@@ -45,9 +45,10 @@ const (
 
 // Candidate describes a store.
 type Candidate struct {
-	ID    uint64
-	Zone  string
-	State State
+	ID uint64
+	// Host is a name within Zone. A store without one shares its host with no other.
+	Zone, Host string
+	State      State
 }
 
 type store struct {
@@ -75,11 +76,11 @@ type Allocator struct {
 	candidates []*store
 	copysets   map[copysetKey]*copyset
 	groups     map[uint64]*copyset
-	// The replicas of one group in one zone, by group size: with the stores that are
+	// The replicas of one group in one domain, by group size: with the stores that are
 	// usable now, and with all stores in service.
-	zoneLimits, expectedZoneLimits [MaxReplicaCount + 1]int
-	survivesZoneLoss               [MaxReplicaCount + 1]bool
-	tieBreaker                     uint64
+	limits, expectedLimits [MaxReplicaCount + 1]DomainCounts
+	survivesLoss           [MaxReplicaCount + 1][LevelCount]bool
+	tieBreaker             uint64
 }
 
 // New returns an allocator without stores.
@@ -88,7 +89,7 @@ func New() *Allocator {
 }
 
 // SetCandidates replaces the known stores. Retired ones belong in the list, because
-// their zones decide where their replicas go.
+// their domains decide where their replicas go.
 func (a *Allocator) SetCandidates(candidates []Candidate) {
 	for _, s := range a.candidates {
 		s.State = Retired
@@ -102,7 +103,7 @@ func (a *Allocator) SetCandidates(candidates []Candidate) {
 		}
 	}
 	slices.SortFunc(a.candidates, compareIDs)
-	a.updateZoneLimits()
+	a.updateLimits()
 }
 
 // Assign records that a group belongs on storeIDs. An empty list forgets the group.

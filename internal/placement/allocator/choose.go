@@ -21,7 +21,7 @@ func (a *Allocator) Allocate(replicaCount int) []uint64 {
 // chooseCopyset returns a copyset that contains anchor: a new one while anchor
 // has few, and otherwise the one with the fewest replicas.
 func (a *Allocator) chooseCopyset(anchor *store, size int) []*store {
-	query := search{kept: []*store{anchor}, size: size, zoneLimit: a.zoneLimits[size]}
+	query := search{kept: []*store{anchor}, size: size, limits: a.limits[size]}
 	hasEnough := len(anchor.copysets[size]) >= copysetTargets[size]
 	if existing := query.findCopyset(cost{}); existing != nil && hasEnough {
 		return existing
@@ -35,12 +35,12 @@ func (a *Allocator) chooseCopyset(anchor *store, size int) []*store {
 
 // Replace returns storeIDs with another usable store instead of removedID, or nil
 // if there is none. It prefers preferredID, which may be 0. It returns nil rather
-// than lower the zone spread while a store that would keep it may yet return.
+// than lower the spread while a store that would keep it may yet return.
 func (a *Allocator) Replace(storeIDs []uint64, removedID, preferredID uint64) []uint64 {
 	former, removed := a.getStores(storeIDs), a.getOrAddStore(removedID)
 	kept := subtract(former, removed)
 	keepsSpreadWith := func(s *store) bool {
-		return !slices.Contains(kept, s) && countInZone(kept, s.Zone) <= countInZone(kept, removed.Zone)
+		return !slices.Contains(kept, s) && countNeighbors(kept, s).Compare(countNeighbors(kept, removed)) <= 0
 	}
 	if s := a.stores[preferredID]; s != nil && s.isAvailable() && keepsSpreadWith(s) {
 		return listIDs(append(kept, s))
@@ -48,8 +48,11 @@ func (a *Allocator) Replace(storeIDs []uint64, removedID, preferredID uint64) []
 	if added := a.planJointReplacement(former, kept); slices.ContainsFunc(added, keepsSpreadWith) {
 		return listIDs(append(kept, added[slices.IndexFunc(added, keepsSpreadWith)]))
 	}
-	zoneLimit := min(a.zoneLimits[len(former)], countInZone(former, removed.Zone))
-	members := a.complete(search{kept: kept, excluded: removed, size: len(former), zoneLimit: zoneLimit})
+	limits := a.limits[len(former)]
+	for level, count := range countNeighbors(former, removed) {
+		limits[level] = min(limits[level], count)
+	}
+	members := a.complete(search{kept: kept, excluded: removed, size: len(former), limits: limits})
 	if members == nil || !areUsable(subtract(members, kept...)) {
 		return nil
 	}
@@ -72,11 +75,11 @@ func (a *Allocator) planJointReplacement(former, kept []*store) []*store {
 		return nil
 	}
 	isBlocked := func(s *store) bool { return !s.isAvailable() || slices.Contains(former, s) }
-	return subtract(a.complete(search{kept: survivors, isBlocked: isBlocked, size: len(former), zoneLimit: a.zoneLimits[len(former)]}), survivors...)
+	return subtract(a.complete(search{kept: survivors, isBlocked: isBlocked, size: len(former), limits: a.limits[len(former)]}), survivors...)
 }
 
 // Substitute returns storeIDs with one of receiverIDs instead of removedID, or nil if each is a
-// member or lowers the zone spread. It takes the first receiver that forms no new copyset, else the
+// member or lowers the spread. It takes the first receiver that forms no new copyset, else the
 // first within the copyset limits, else, if mayExceedLimits is set, the first.
 func (a *Allocator) Substitute(storeIDs []uint64, removedID uint64, receiverIDs []uint64, mayExceedLimits bool) []uint64 {
 	former := a.getStores(storeIDs)
@@ -105,15 +108,15 @@ func (a *Allocator) Substitute(storeIDs []uint64, removedID uint64, receiverIDs 
 func (a *Allocator) Resize(storeIDs []uint64, replicaCount int) []uint64 {
 	members := a.getStores(storeIDs)
 	if len(members) < replicaCount {
-		return listIDs(a.complete(search{kept: members, size: replicaCount, zoneLimit: a.zoneLimits[replicaCount]}))
+		return listIDs(a.complete(search{kept: members, size: replicaCount, limits: a.limits[replicaCount]}))
 	}
 	for len(members) > replicaCount {
-		members = subtract(members, findMostRedundant(members))
+		members = subtract(members, findMostRedundant(members, a.limits[replicaCount]))
 	}
 	return listIDs(members)
 }
 
-// Diversify returns storeIDs with one store moved out of a zone that has too
+// Diversify returns storeIDs with one store moved out of a domain that has too
 // many, or nil if no such move is needed or possible.
 func (a *Allocator) Diversify(storeIDs []uint64) []uint64 {
 	return listIDs(a.diversifyMembers(a.getStores(storeIDs), nil))
@@ -121,11 +124,11 @@ func (a *Allocator) Diversify(storeIDs []uint64) []uint64 {
 
 // diversifyMembers is Diversify without the receivers for which isBlocked, which may be nil, is true.
 func (a *Allocator) diversifyMembers(members []*store, isBlocked func(*store) bool) []*store {
-	if !areUsable(members) || a.isWithinZoneLimit(members) {
+	if !areUsable(members) || a.isWithinDomainLimits(members) {
 		return nil
 	}
-	removed := findMostRedundant(members)
-	moved := a.complete(search{kept: subtract(members, removed), excluded: removed, isBlocked: isBlocked, size: len(members), zoneLimit: a.zoneLimits[len(members)]})
+	removed := findMostRedundant(members, a.limits[len(members)])
+	moved := a.complete(search{kept: subtract(members, removed), excluded: removed, isBlocked: isBlocked, size: len(members), limits: a.limits[len(members)]})
 	if moved == nil || !areUsable(moved) || keepsSpread(moved, members) {
 		return nil
 	}
@@ -133,20 +136,23 @@ func (a *Allocator) diversifyMembers(members []*store, isBlocked func(*store) bo
 }
 
 // findMostRedundant returns the member whose removal costs least: one that is
-// dead or retired, or else the worst and fullest store of the most frequent zone.
-func findMostRedundant(members []*store) *store {
+// dead or retired, or else the worst and fullest store of the domain that exceeds limits most or is the most frequent.
+func findMostRedundant(members []*store, limits DomainCounts) *store {
 	getRank := func(s *store) []int {
-		return []int{-int(min(s.State, Full)), countInZone(members, s.Zone), -int(s.State), s.replicaCount}
+		counts := countNeighbors(members, s)
+		excess := counts.getExcess(limits)
+		return []int{-int(min(s.State, Full)), excess[ZoneLevel], excess[HostLevel], counts[ZoneLevel], counts[HostLevel], -int(s.State), s.replicaCount}
 	}
 	return slices.MaxFunc(members, func(x, y *store) int { return slices.Compare(getRank(x), getRank(y)) })
 }
 
 // search asks for stores other than excluded that complete kept to size stores.
 type search struct {
-	kept            []*store
-	excluded        *store
-	isBlocked       func(*store) bool // excludes further stores, unless it is nil
-	size, zoneLimit int
+	kept      []*store
+	excluded  *store
+	isBlocked func(*store) bool // excludes further stores, unless it is nil
+	size      int
+	limits    DomainCounts
 }
 
 func (q search) isExcluded(s *store) bool {
@@ -154,12 +160,14 @@ func (q search) isExcluded(s *store) bool {
 }
 
 // cost is what the added stores lack, the most important first: they are not
-// usable, they exceed the zone limit, they are not available.
-type cost [3]int
+// usable, they exceed the zone's limit, they exceed the host's, they are not available.
+type cost [4]int
 
 // getStoreCost returns the cost of adding s to members.
 func (q search) getStoreCost(members []*store, s *store) cost {
-	return cost{convertBool(!s.isUsable()), max(0, countInZone(members, s.Zone)+1-q.zoneLimit), int(Available - max(s.State, Avoided))}
+	counts := countNeighbors(members, s)
+	excess := DomainCounts{counts[ZoneLevel] + 1, counts[HostLevel] + 1}.getExcess(q.limits)
+	return cost{convertBool(!s.isUsable()), excess[ZoneLevel], excess[HostLevel], int(Available - max(s.State, Avoided))}
 }
 
 // getCost returns the cost of extending q.kept to members.
@@ -219,7 +227,7 @@ func (a *Allocator) extend(query search) []*store {
 	members, size := slices.Clone(query.kept), query.size
 	for len(members) < size {
 		var best *store
-		var bestRank [7]int
+		var bestRank [8]int
 		// Ties break differently on each call, or the same sets would form again.
 		a.tieBreaker += 0x9e3779b97f4a7c15
 		for _, s := range a.candidates {
@@ -227,8 +235,8 @@ func (a *Allocator) extend(query search) []*store {
 				continue
 			}
 			storeCost := query.getStoreCost(members, s)
-			rank := [7]int{
-				storeCost[0], storeCost[1], storeCost[2],
+			rank := [8]int{
+				storeCost[0], storeCost[1], storeCost[2], storeCost[3],
 				max(0, len(s.copysets[size])+1-copysetLimits[size]),
 				convertBool(len(s.copysets[size]) >= copysetTargets[size]),
 				s.replicaCount,
@@ -261,7 +269,7 @@ func convertBool(value bool) int {
 }
 
 // ReplaceExcluding is Replace for a group that does not fit on the stores for which isTooSmall is true.
-// They count as full, so the result may lower the zone spread instead of waiting for one of them.
+// They count as full, so the result may lower the spread instead of waiting for one of them.
 func (a *Allocator) ReplaceExcluding(storeIDs []uint64, removedID uint64, isTooSmall func(storeID uint64) bool) []uint64 {
 	return a.chooseExcluding(isTooSmall, func() []uint64 { return a.Replace(storeIDs, removedID, 0) })
 }
@@ -272,13 +280,13 @@ func (a *Allocator) ResizeExcluding(storeIDs []uint64, replicaCount int, isTooSm
 }
 
 func (a *Allocator) chooseExcluding(isTooSmall func(storeID uint64) bool, choose func() []uint64) []uint64 {
-	defer a.updateZoneLimits()
+	defer a.updateLimits()
 	for _, s := range a.candidates {
 		if state := s.State; s.isUsable() && isTooSmall(s.ID) {
 			s.State = Full
 			defer func() { s.State = state }()
 		}
 	}
-	a.updateZoneLimits()
+	a.updateLimits()
 	return choose()
 }

@@ -8,23 +8,23 @@ import (
 
 // Mover paces rebalancing and carries out its decisions.
 type Mover interface {
-	// CanReceive reports whether the store may get another replica now, to improve a zone spread or else the replica counts.
+	// CanReceive reports whether the store may get another replica now, to improve a spread or else the replica counts.
 	CanReceive(storeID uint64, improvesSpread bool) bool
-	// CanMove reports whether the group may move now, to improve its zone spread or else the replica counts.
+	// CanMove reports whether the group may move now, to improve its spread or else the replica counts.
 	CanMove(groupID uint64, improvesSpread bool) bool
 	// FitsDisk reports whether the store has room for the group. Only a move that improves
-	// the zone spread may take it past its share of the cluster's bytes.
+	// the spread may take it past its share of the cluster's bytes.
 	FitsDisk(groupID, storeID uint64, improvesSpread bool) bool
 	// Move must call Assign with its arguments.
 	Move(groupID uint64, storeIDs []uint64)
 }
 
-// Rebalance moves groups out of zones that hold too many of their replicas, and
+// Rebalance moves groups out of domains that hold too many of their replicas, and
 // from stores with many replicas to stores with few. It stops after maxMoves.
 func (a *Allocator) Rebalance(mover Mover, maxMoves int) {
 	isBlocked := func(s *store) bool { return !mover.CanReceive(s.ID, true) }
 	for _, set := range a.copysets {
-		for maxMoves > 0 && areUsable(set.members) && !a.isWithinZoneLimit(set.members) {
+		for maxMoves > 0 && areUsable(set.members) && !a.isWithinDomainLimits(set.members) {
 			if !moveGroup(mover, set, a.diversifyMembers(set.members, isBlocked)) {
 				break
 			}
@@ -46,24 +46,24 @@ func (a *Allocator) Rebalance(mover Mover, maxMoves int) {
 }
 
 // fillStore moves one replica to receiver from the fullest store, or, since the
-// zone limit may forbid that, from the fullest store of receiver's zone, or,
-// since the copyset limits may forbid both, along a copyset that it has already.
+// domain limits may forbid that, from the fullest store of receiver's zone or host, or,
+// since the copyset limits may forbid all three, along a copyset that it has already.
 func (a *Allocator) fillStore(mover Mover, receiver *store, tolerance int) bool {
-	fullest, fullestInZone := receiver, receiver
+	donors := []*store{receiver, receiver, receiver}
 	for _, s := range a.candidates {
-		if s.isAvailable() && s.replicaCount > fullest.replicaCount {
-			fullest = s
-		}
-		if s.isAvailable() && s.Zone == receiver.Zone && s.replicaCount > fullestInZone.replicaCount {
-			fullestInZone = s
+		shared := countNeighbors([]*store{s}, receiver)
+		for i, isEligible := range []bool{true, shared[ZoneLevel] > 0, shared[HostLevel] > 0} {
+			if isEligible && s.isAvailable() && s.replicaCount > donors[i].replicaCount {
+				donors[i] = s
+			}
 		}
 	}
+	donors = slices.Compact(donors)
 	tryDonors := func(donors []*store, move func(mover Mover, donor, receiver *store) bool) bool {
 		return slices.ContainsFunc(donors, func(donor *store) bool {
 			return donor.replicaCount-receiver.replicaCount > tolerance && move(mover, donor, receiver)
 		})
 	}
-	donors := []*store{fullest, fullestInZone}
 	return tryDonors(donors, a.moveReplica) || tryDonors(receiver.listAdjacentStores(), a.moveReplica) || tryDonors(donors, a.relocateGroup)
 }
 
@@ -121,9 +121,9 @@ func (a *Allocator) relocateGroup(mover Mover, donor, receiver *store) bool {
 }
 
 // isBalancingTarget reports whether balancing may move a group from source to members.
-// The zone limit alone does not protect its spread, since an outage can raise that limit.
+// The domain limits alone do not protect its spread, since an outage can raise them.
 func (a *Allocator) isBalancingTarget(source, members []*store) bool {
-	return areAvailable(members) && a.isWithinZoneLimit(members) && keepsSpread(source, members)
+	return areAvailable(members) && a.isWithinDomainLimits(members) && keepsSpread(source, members)
 }
 
 // listCopysets returns the store's copysets, those with the most groups first.

@@ -39,7 +39,7 @@ func buildSummary(c *Controller, representatives map[*group]usage, judgeGroup fu
 	for _, groupID := range slices.Sorted(maps.Keys(c.groups)) {
 		g := judgeGroup(c.groups[groupID])
 		f := c.health.inspectGroup(g)
-		result.status += fmt.Sprintln(groupID, f.getSeverity(), f.IsUnderReplicated(), f.isUnknown, f.crowdedCount, balancer{Controller: c}.isStable(g), g.leader, g.isWritten())
+		result.status += fmt.Sprintln(groupID, f.getSeverity(), f.IsUnderReplicated(), f.isUnknown, f.crowding.Count, balancer{Controller: c}.isStable(g), g.leader, g.isWritten())
 		if c.needsRepair(g) {
 			result.repairedIDs = append(result.repairedIDs, groupID)
 		}

@@ -81,13 +81,13 @@ func (c *Controller) packInOrder(replicas []packedReplica, excluded *store) (pac
 	return packed, oversized
 }
 
-// chooseReceiver returns the store with room for replica that lowers the zone spread of target least, and among those the
+// chooseReceiver returns the store with room for replica that lowers the spread of target least, and among those the
 // emptiest after addedBytes, or nil. hasCandidate is false if all live stores in service are in target or excluded.
 func (c *Controller) chooseReceiver(replica packedReplica, target []uint64, excluded *store, addedBytes map[*store]uint64) (receiver *store, hasCandidate bool) {
 	g, leavingID := replica.group, replica.leaving.record.Id
 	keptIDs := slices.DeleteFunc(slices.Clone(target), func(storeID uint64) bool { return storeID == leavingID })
-	zoneVoterCount := c.countVotersInZone(keptIDs, leavingID)
-	var bestRank [3]int64
+	formerCounts := c.allocator.CountNeighbors(keptIDs, leavingID)
+	var bestRank [4]int64
 	for storeID, s := range c.stores {
 		if !s.live || !s.isInService() || s == excluded || slices.Contains(target, storeID) {
 			continue
@@ -97,7 +97,10 @@ func (c *Controller) chooseReceiver(replica packedReplica, target []uint64, excl
 		if !s.hasSpace() || !c.canCopy(g, s, pendingBytes) {
 			continue
 		}
-		rank := [3]int64{int64(max(zoneVoterCount, c.countVotersInZone(keptIDs, storeID))), int64(pendingBytes) - s.getSpareBytes(), int64(storeID)}
+		rank := [4]int64{2: int64(pendingBytes) - s.getSpareBytes(), 3: int64(storeID)}
+		for level, count := range c.allocator.CountNeighbors(keptIDs, storeID) {
+			rank[level] = int64(max(formerCounts[level], count))
+		}
 		if receiver == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
 			receiver, bestRank = s, rank
 		}

@@ -156,12 +156,11 @@ func (h *healthTracker) isKnown() bool {
 	return true
 }
 
-// finding is a group's health and zone spread.
+// finding is a group's health and spread.
 type finding struct {
 	health.Verdict
-	isUnknown    bool
-	crowdedZone  string
-	crowdedCount int // 0 without a zone violation
+	isUnknown bool
+	crowding  allocator.Crowding
 }
 
 func (h *healthTracker) inspectGroup(g *group) finding {
@@ -173,7 +172,7 @@ func (h *healthTracker) inspectGroup(g *group) finding {
 	}
 	// The middle of a move has an extra voter, usually in the zone of the one that leaves.
 	if len(voters) == len(g.target) {
-		f.crowdedZone, f.crowdedCount = h.allocator.FindCrowdedZone(voters)
+		f.crowding = h.allocator.FindCrowding(voters)
 	}
 	return f
 }
@@ -185,7 +184,7 @@ func (f finding) getSeverity() int {
 		return maxSeverity
 	case f.IsUnderReplicated():
 		return 3
-	case !f.IsHealthy() || f.crowdedCount > 0:
+	case !f.IsHealthy() || f.crowding.Count > 0:
 		return 2
 	case f.isUnknown:
 		return 1
@@ -202,12 +201,13 @@ func (h *healthTracker) describeFinding(f finding) *api.GroupHealth {
 	if causes := f.Describe(h.GetAddress); causes != "" {
 		reasons = append(reasons, causes)
 	}
-	if f.crowdedCount > 0 {
-		reasons = append(reasons, fmt.Sprintf("%d of %d voters are in zone %q", f.crowdedCount, f.VoterCount, f.crowdedZone))
+	if f.crowding.Count > 0 {
+		domain := [allocator.LevelCount]string{"in zone", "on host"}[f.crowding.Level]
+		reasons = append(reasons, fmt.Sprintf("%d of %d voters are %s %q", f.crowding.Count, f.VoterCount, domain, f.crowding.Name))
 	}
 	return &api.GroupHealth{
 		Group: f.Config.Name, GroupId: f.Config.GroupId, Reason: strings.Join(reasons, "; "), Unknown: f.isUnknown,
-		Unavailable: f.IsUnavailable(), UnderReplicated: f.IsUnderReplicated(), ZoneViolation: f.crowdedCount > 0,
+		Unavailable: f.IsUnavailable(), UnderReplicated: f.IsUnderReplicated(), ZoneViolation: f.crowding.Count > 0,
 	}
 }
 
@@ -235,7 +235,7 @@ func (h *healthTracker) refreshCounts() (unhealthy [maxSeverity + 1][]*group) {
 		if f.IsUnderReplicated() {
 			counts.UnderReplicatedGroupCount += count
 		}
-		if f.crowdedCount > 0 {
+		if f.crowding.Count > 0 {
 			counts.ZoneViolationGroupCount += count
 		}
 	}

@@ -76,6 +76,8 @@ func (c *Controller) needsReplacement(g *group, s *store) bool {
 	case s.live:
 		return !hasVoter && (!s.isAvailable() || s.lacksPayloadSpace() || c.hasOutgrownTarget(g, s) ||
 			(!s.isPreferred() && g.config.FindStore(s.record.Id) == nil))
+	case hasVoter && s.isUnderMaintenance():
+		return false
 	case hasVoter:
 		return c.isDead(s) || (c.now.Sub(s.lastReport) >= blockingVoterTimeout && !c.IsLivenessUnknown(s.record.Id) && g.lacksPayloadQuorum())
 	default:
@@ -98,19 +100,24 @@ func (g *group) lacksPayloadQuorum() bool {
 	return g.id != catalog.MetaGroupID && storingCount <= len(g.target)/2 && liveCount > len(g.target)/2
 }
 
-// resizeMetaGroup gives the meta group 5 voters if there are 5 stores, unless only 3 voters survive the loss of a zone.
+// resizeMetaGroup gives the meta group 5 voters if there are 5 stores, unless only 3 voters survive the loss of a zone or host.
 func (c *Controller) resizeMetaGroup() {
 	meta := c.groups[catalog.MetaGroupID]
 	replicaCount := 3
-	// isWorseThanThree reports whether five voters lose their majority with one zone, which three could avoid.
-	isWorseThanThree := func(target []uint64) bool {
+	// isWorseThanThree reports whether five voters lose their majority with one domain, which three could avoid.
+	isWorseThanThree := func(target []uint64, level allocator.Level) bool {
 		voters := slices.DeleteFunc(slices.Clone(target), func(storeID uint64) bool { return c.isDead(c.getOrAddStore(storeID)) })
-		return len(target) == allocator.MaxReplicaCount && c.allocator.CanSurviveZoneLoss(minReplicaCount) &&
-			slices.ContainsFunc(voters, func(storeID uint64) bool { return len(voters)-c.countVotersInZone(voters, storeID) <= len(target)/2 })
+		return len(target) == allocator.MaxReplicaCount && c.allocator.CanSurviveLoss(minReplicaCount, level) &&
+			slices.ContainsFunc(voters, func(storeID uint64) bool {
+				return len(voters)-c.allocator.CountNeighbors(voters, storeID)[level] <= len(target)/2
+			})
 	}
-	losesZoneSurvival := isWorseThanThree(meta.target) && !c.allocator.CanSurviveZoneLoss(allocator.MaxReplicaCount)
+	levels := []allocator.Level{allocator.ZoneLevel, allocator.HostLevel}
+	losesSurvival := slices.ContainsFunc(levels, func(level allocator.Level) bool {
+		return isWorseThanThree(meta.target, level) && !c.allocator.CanSurviveLoss(allocator.MaxReplicaCount, level)
+	})
 	// A recovered meta group starts with one voter, and must not wait for five live stores.
-	if c.countInService() >= allocator.MaxReplicaCount && len(meta.target) >= replicaCount && !losesZoneSurvival && !c.isMetaDecommissioningBlocked() {
+	if c.countInService() >= allocator.MaxReplicaCount && len(meta.target) >= replicaCount && !losesSurvival && !c.isMetaDecommissioningBlocked() {
 		replicaCount = allocator.MaxReplicaCount
 	}
 	if len(meta.target) == replicaCount {
@@ -119,7 +126,7 @@ func (c *Controller) resizeMetaGroup() {
 	target := c.allocator.Resize(meta.target, replicaCount)
 	// A learner on a full store would leave the group with four voters at most.
 	lacksSpace := replicaCount == allocator.MaxReplicaCount && slices.ContainsFunc(target, func(storeID uint64) bool { return !meta.hasSpaceOn(c.getOrAddStore(storeID)) })
-	if c.countLive(target) == replicaCount && !lacksSpace && !isWorseThanThree(target) {
+	if c.countLive(target) == replicaCount && !lacksSpace && !slices.ContainsFunc(levels, func(level allocator.Level) bool { return isWorseThanThree(target, level) }) {
 		c.setTarget(meta, target)
 	}
 }
@@ -194,7 +201,7 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 	}
 	for _, member := range g.config.Members {
 		// A full store makes room for a recovered group only once another learner votes.
-		if (g.isRecovering() && !c.getOrAddStore(member.StoreId).hasSpace()) || c.defersDamagedStore(g, member.StoreId) {
+		if (g.isRecovering() && !c.getOrAddStore(member.StoreId).hasSpace()) || c.defersDamagedStore(g, member.StoreId) || c.defersPromotion(g, member.StoreId) {
 			continue
 		}
 		if member.Learner && c.isLive(member.StoreId) && (slices.Contains(g.target, member.StoreId) || g.needsDemotedMember()) {
@@ -231,7 +238,7 @@ func (c *Controller) findUnreachableSurplusVoter(g *group) uint64 {
 
 // findSurplusMember returns the store of a member that is not in the target and
 // can leave now, or 0. Unreachable voters leave first, then those of the most
-// crowded zone, which keeps the spread between the steps of a move, and the leader last.
+// crowded domain, which keeps the spread between the steps of a move, and the leader last.
 func (c *Controller) findSurplusMember(g *group) (surplusID uint64) {
 	voters := catalog.ListVoters(g.config)
 	bestRank, demotedID := 0, uint64(0)
@@ -243,7 +250,8 @@ func (c *Controller) findSurplusMember(g *group) (surplusID uint64) {
 		case member.Learner, !c.isLive(storeID) && len(voters) > len(g.target):
 			return storeID
 		case c.countLive(voters) > len(g.target):
-			rank := 2 * c.countVotersInZone(voters, storeID)
+			counts := c.allocator.CountNeighbors(voters, storeID)
+			rank := 2 * (counts[allocator.ZoneLevel]*len(voters) + counts[allocator.HostLevel])
 			if storeID == g.leader {
 				rank--
 			}

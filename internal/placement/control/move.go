@@ -82,8 +82,8 @@ func (c *Controller) MoveReplica(request *api.MoveReplicaRequest) (uint64, error
 	}
 	target := c.allocator.Substitute(g.target, sourceID, []uint64{receiver.record.Id}, true)
 	if target == nil {
-		return 0, api.Refusedf(api.Code_CODE_CONFLICT, "a move to node %s in zone %.200q would lower the zone spread of group %q",
-			request.ToAddress, receiver.record.Zone, request.Group)
+		return 0, api.Refusedf(api.Code_CODE_CONFLICT, "a move to node %s in zone %.200q on host %.200q would lower the host or zone spread of group %q",
+			request.ToAddress, receiver.record.Zone, receiver.getHost(), request.Group)
 	}
 	receiver.incomingBytes += g.sizeBytes
 	c.setTarget(g, target)
@@ -129,7 +129,7 @@ func (t *storeTable) checkPreferred(s *store) error {
 		}
 		reason = "not live"
 	case !s.canLead():
-		reason = "draining or decommissioned"
+		reason = "draining or decommissioned, or under maintenance"
 	case s.isDegraded():
 		reason = "degraded: " + cmp.Or(s.status.DegradedReason, "it has a damaged index table")
 	}

@@ -91,7 +91,7 @@ func (b balancer) findUnimpairedTarget(g *group) []uint64 {
 	problems := b.health.judgeGroup(g).Problems
 	for _, s := range g.getTargetStores() {
 		canLeave := len(problems) == 0 || health.FindProblem(problems, s.record.Id) != pb.Problem_PROBLEM_NONE
-		if !b.isImpaired(s) || !canLeave {
+		if !b.isImpaired(s) || !canLeave || s.isUnderMaintenance() {
 			continue
 		}
 		if target := b.allocator.Substitute(g.target, s.record.Id, receiverIDs, true); target != nil {

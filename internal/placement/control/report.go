@@ -31,7 +31,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 	}
 	s.nextSequence = request.Sequence + 1
 	s.status, s.lastReport, s.unreportedBytes = request.Status, now, 0
-	s.isDrainConfirmed = s.record.State == api.NodeState_NODE_STATE_DRAINING && s.status.State == s.record.State
+	s.isDrainConfirmed = s.isDraining() && s.status.State == api.NodeState_NODE_STATE_DRAINING
 	c.ExtendReportWait(s.record.Id)
 	for _, groupID := range request.DeletedGroupIds {
 		c.observeDeletion(groupID)
@@ -61,6 +61,9 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 		c.refreshCandidates()
 	}
 	response := &metapb.ReportResponse{Health: c.health.refreshCountsIfDue(), State: s.record.State, RevokedGroupIds: revokedIDs}
+	if s.isDraining() {
+		response.State = api.NodeState_NODE_STATE_DRAINING
+	}
 	response.MayLackReplicas = s.lacksReplicas || !s.isComplete
 	s.hasFormerStores, s.unscannedGroupIDs = len(request.FormerStoreIds) > 0, nil
 	for _, formerID := range request.FormerStoreIds {
@@ -75,7 +78,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 // expireSession makes the node report all its replicas. A node that was paused or cut off would continue its session.
 func (s *store) expireSession() { s.nextSequence = 0 }
 
-// registerStore records a new store, a changed address or zone, or the return
+// registerStore records a new store, a changed address, zone or host, or the return
 // of a store that was taken for lost.
 func (c *Controller) registerStore(status *api.NodeStatus) *store {
 	s := c.getOrAddStore(status.StoreId)
@@ -94,9 +97,13 @@ func (c *Controller) registerStore(status *api.NodeStatus) *store {
 			}
 		}
 	}
-	if isNew || hasReturned || s.record.Address != status.Address || s.record.Zone != status.Zone {
+	var host string
+	if status.ClusterVersion >= pb.ClusterVersion5 {
+		host = status.Host
+	}
+	if isNew || hasReturned || s.record.Address != status.Address || s.record.Zone != status.Zone || s.record.Host != host {
 		c.editStore(s, func(record *metapb.Store) {
-			record.Address, record.Zone = status.Address, status.Zone
+			record.Address, record.Zone, record.Host = status.Address, status.Zone, host
 			if hasReturned {
 				record.State, record.SuccessorId = api.NodeState_NODE_STATE_ACTIVE, 0
 			}

@@ -36,7 +36,8 @@ func (t *storeTable) buildStoreStatus(s *store) *api.NodeStatus {
 	}
 	status.StoreId, status.Address, status.Zone = s.record.Id, s.record.Address, s.record.Zone
 	status.State, status.Live, status.LivenessUnknown = s.record.State, s.live, t.IsLivenessUnknown(s.record.Id)
-	status.DrainPending = status.State == api.NodeState_NODE_STATE_DRAINING && !s.isDrainConfirmed
+	status.Host, status.MaintenanceDeadlineUnixMs = s.getHost(), s.record.MaintenanceDeadlineUnixMs
+	status.DrainPending = s.isDraining() && !s.isDrainConfirmed
 	if !s.live {
 		status.ReplicaCount, status.LeaderCount = uint64(s.memberCount), 0
 	}

@@ -119,7 +119,9 @@ func (t *storeTable) GetAddress(storeID uint64) string {
 }
 
 // isDead reports whether the store has been silent for long enough to lose its replicas.
-func (t *storeTable) isDead(s *store) bool { return !s.live && t.now.Sub(s.lastReport) >= t.deadAfter }
+func (t *storeTable) isDead(s *store) bool {
+	return !s.live && !s.isUnderMaintenance() && t.now.Sub(s.lastReport) >= t.deadAfter
+}
 
 // IsRemovalPending reports whether a live store has yet to destroy a replica of the group.
 func (t *storeTable) IsRemovalPending(groupID uint64) bool {

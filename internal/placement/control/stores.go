@@ -88,6 +88,11 @@ func (c *Controller) editStore(s *store, edit func(*metapb.Store)) {
 	c.nextSweep = c.now
 }
 
+// isMember reports whether the store has not left the cluster.
+func (s *store) isMember() bool {
+	return s.record.State != api.NodeState_NODE_STATE_LOST && s.record.State != api.NodeState_NODE_STATE_DECOMMISSIONED
+}
+
 // isInService reports whether the store is meant to hold replicas.
 func (s *store) isInService() bool {
 	return s.record.State == api.NodeState_NODE_STATE_ACTIVE || s.record.State == api.NodeState_NODE_STATE_DRAINING
@@ -98,9 +103,14 @@ func (s *store) isDegraded() bool {
 	return s.status.GetDegradedReason() != "" || s.status.GetDamagedTableCount() > 0
 }
 
+// isDraining reports whether the node is told to hand over its leaderships.
+func (s *store) isDraining() bool {
+	return s.record.State == api.NodeState_NODE_STATE_DRAINING || s.isUnderMaintenance()
+}
+
 // canLead reports whether the store may be given a leadership.
 func (s *store) canLead() bool {
-	return s.live && s.record.State == api.NodeState_NODE_STATE_ACTIVE && s.status.GetState() == api.NodeState_NODE_STATE_ACTIVE
+	return s.live && s.record.State == api.NodeState_NODE_STATE_ACTIVE && !s.isUnderMaintenance() && s.status.GetState() == api.NodeState_NODE_STATE_ACTIVE
 }
 
 // isAvailable reports whether the store may be given a replica.
@@ -125,6 +135,7 @@ func (c *Controller) refreshStores() {
 			}
 		}
 	}
+	c.expireMaintenance()
 	c.refreshCandidates()
 }
 

@@ -195,7 +195,7 @@ func TestHotGroupsSpreadOverNewZones(t *testing.T) {
 	s.addNode().status.Zone, s.addNode().status.Zone = "b", "c"
 	s.run(2 * time.Minute)
 	for groupID, group := range s.groups {
-		_, count := s.controller.allocator.FindCrowdedZone(catalog.ListVoters(group.config))
+		count := s.controller.allocator.FindCrowding(catalog.ListVoters(group.config)).Count
 		require.Zero(t, count, "voters of group %d in one zone", groupID)
 	}
 }

@@ -1,13 +1,16 @@
 package control
 
 import (
+	"cmp"
+	"net"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/allocator"
 )
 
 // getCandidate describes a store to the allocator.
 func (t *storeTable) getCandidate(s *store) allocator.Candidate {
-	candidate := allocator.Candidate{ID: s.record.Id, Zone: s.record.Zone}
+	candidate := allocator.Candidate{ID: s.record.Id, Zone: s.record.Zone, Host: s.getHost()}
 	switch {
 	case !s.isInService():
 		candidate.State = allocator.Retired
@@ -58,12 +61,8 @@ func (t *storeTable) CheckZoneRemains(address string) error {
 		address, leaving.record.Zone)
 }
 
-// countVotersInZone returns how many of voters are in the zone of storeID.
-func (t *storeTable) countVotersInZone(voters []uint64, storeID uint64) (count int) {
-	for _, voterID := range voters {
-		if t.getOrAddStore(voterID).record.Zone == t.getOrAddStore(storeID).record.Zone {
-			count++
-		}
-	}
-	return count
+// getHost returns the store's --host, or else the host part of its address.
+func (s *store) getHost() string {
+	host, _, _ := net.SplitHostPort(s.record.Address) // It is empty for a store that has never reported.
+	return cmp.Or(s.record.Host, host)
 }

@@ -98,18 +98,20 @@ func (v Verdict) CountHealthy() int {
 	return v.VoterCount - len(v.Problems)
 }
 
-// ListHealthyWithout returns the stores of the healthy voters other than storeID.
-func (v Verdict) ListHealthyWithout(storeID uint64) (storeIDs []uint64) {
+// ListHealthyWithout returns the stores of the healthy voters other than excludedIDs.
+func (v Verdict) ListHealthyWithout(excludedIDs ...uint64) (storeIDs []uint64) {
 	for _, member := range v.Config.Members {
-		if v.HasLeader && member.StoreId != storeID && !member.Learner && FindProblem(v.Problems, member.StoreId) == pb.Problem_PROBLEM_NONE {
+		if v.HasLeader && !slices.Contains(excludedIDs, member.StoreId) && !member.Learner && FindProblem(v.Problems, member.StoreId) == pb.Problem_PROBLEM_NONE {
 			storeIDs = append(storeIDs, member.StoreId)
 		}
 	}
 	return storeIDs
 }
 
-// CountHealthyWithout returns the number of healthy voters on other stores than storeID.
-func (v Verdict) CountHealthyWithout(storeID uint64) int { return len(v.ListHealthyWithout(storeID)) }
+// CountHealthyWithout returns the number of healthy voters on other stores than excludedIDs.
+func (v Verdict) CountHealthyWithout(excludedIDs ...uint64) int {
+	return len(v.ListHealthyWithout(excludedIDs...))
+}
 
 // IsHealthy reports whether the group has enough voters, and all of them are healthy.
 func (v Verdict) IsHealthy() bool { return len(v.Problems) == 0 && !v.IsUnderReplicated() }

@@ -111,9 +111,12 @@ type Store struct {
 	// The directory version at which this record last changed.
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// The store that replaced this lost store, or 0.
-	SuccessorId   uint64 `protobuf:"fixed64,6,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SuccessorId uint64 `protobuf:"fixed64,6,opt,name=successor_id,json=successorId,proto3" json:"successor_id,omitempty"`
+	// Both are as in sidelog.v1.NodeStatus, except that host is only --host. They require cluster version 5.
+	Host                      string `protobuf:"bytes,10,opt,name=host,proto3" json:"host,omitempty"`
+	MaintenanceDeadlineUnixMs int64  `protobuf:"varint,11,opt,name=maintenance_deadline_unix_ms,json=maintenanceDeadlineUnixMs,proto3" json:"maintenance_deadline_unix_ms,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *Store) Reset() {
@@ -184,6 +187,20 @@ func (x *Store) GetVersion() uint64 {
 func (x *Store) GetSuccessorId() uint64 {
 	if x != nil {
 		return x.SuccessorId
+	}
+	return 0
+}
+
+func (x *Store) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Store) GetMaintenanceDeadlineUnixMs() int64 {
+	if x != nil {
+		return x.MaintenanceDeadlineUnixMs
 	}
 	return 0
 }
@@ -3664,14 +3681,17 @@ var File_internal_placement_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\n" +
-	"$internal/placement/metapb/meta.proto\x12\x10sidelog.internal\x1a\x11api/cluster.proto\x1a\x0fapi/error.proto\x1a\rapi/log.proto\x1a\x12api/overview.proto\x1a\x1ainternal/pb/recovery.proto\x1a\x19internal/pb/storage.proto\"\xaf\x01\n" +
+	"$internal/placement/metapb/meta.proto\x12\x10sidelog.internal\x1a\x11api/cluster.proto\x1a\x0fapi/error.proto\x1a\rapi/log.proto\x1a\x12api/overview.proto\x1a\x1ainternal/pb/recovery.proto\x1a\x19internal/pb/storage.proto\"\x84\x02\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12+\n" +
 	"\x05state\x18\x04 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12!\n" +
-	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\"\xf4\x03\n" +
+	"\fsuccessor_id\x18\x06 \x01(\x06R\vsuccessorId\x12\x12\n" +
+	"\x04host\x18\n" +
+	" \x01(\tR\x04host\x12?\n" +
+	"\x1cmaintenance_deadline_unix_ms\x18\v \x01(\x03R\x19maintenanceDeadlineUnixMs\"\xf4\x03\n" +
 	"\x05Group\x124\n" +
 	"\x06config\x18\x01 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12(\n" +
 	"\x10target_store_ids\x18\x02 \x03(\x06R\x0etargetStoreIds\x12C\n" +

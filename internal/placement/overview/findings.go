@@ -129,6 +129,8 @@ func (j judge) checkNodes() {
 	j.addNodes(Unknown, "nodes-silent", j.overview.SilentNodes, "did not answer in time, so the totals omit their groups", "Check again in a few seconds.")
 	j.addNodes(Info, "nodes-draining", j.listNodes(func(node *api.NodeStatus) bool { return node.State == api.NodeState_NODE_STATE_DRAINING }), "drained",
 		"`sidelog node undrain` each after its maintenance.")
+	j.addNodes(Info, "nodes-maintenance", j.listNodes((*api.NodeStatus).IsUnderMaintenance), "under maintenance, whose replicas are not rebuilt elsewhere",
+		"`sidelog maintenance list` shows until when. Run `sidelog maintenance end` once they are back.")
 }
 
 // buildOutageStep returns the next step for groups without a majority. recovery is the last resort.
@@ -179,8 +181,8 @@ func (j judge) checkGroups() {
 	}
 	addGroups(Warning, "groups-under-replicated", status.UnderReplicatedGroupCount-min(status.UnavailableGroupCount, status.UnderReplicatedGroupCount),
 		"available but under-replicated", replicationStep, func(group *api.GroupHealth) bool { return group.UnderReplicated && !group.Unavailable })
-	addGroups(Warning, "zone-violation", status.ZoneViolationGroupCount, "with too many voters in one zone",
-		"Restart the other zones' nodes, or add some. Replicas move back automatically.", (*api.GroupHealth).GetZoneViolation)
+	addGroups(Warning, "zone-violation", status.ZoneViolationGroupCount, "with too many voters in one zone or on one host",
+		"Restart the nodes of the other zones or hosts, or add some. Replicas move back automatically.", (*api.GroupHealth).GetZoneViolation)
 	addGroups(Unknown, "groups-unknown", status.UnknownGroupCount, "not known yet", "Check again in a few seconds.", (*api.GroupHealth).GetUnknown)
 	if count := j.overview.RetentionSuspendedGroupCount; count > 0 {
 		j.add(Warning, "retention-suspended", fmt.Sprintf("A recovery has suspended the retention of %s.", formatQuantity(count, "group")),
