@@ -15,6 +15,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/dial"
 	"github.com/milvale/sidelog/internal/peer/pacing"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // silentIP accepts connections and never answers. The others send one byte, and keep the connection open.
@@ -123,6 +124,7 @@ func TestRecheckClosesAnUnlistedIPAddressOnlyIfItsNodeIsWrong(t *testing.T) {
 }
 
 func TestRepeatedRechecksTellAMovedNameFromARotatingOne(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	const maxLookupCount = 8
 	for name, laterIPs := range map[string][]string{"moved": {secondIP}, "rotating": {secondIP, silentIP}} {

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // parseRows reads rows such as "/a/p=CONTENT id=x correct", separated by commas. A name without a leading slash has no path.
@@ -287,6 +289,7 @@ func (l largeList) build(mountPoint string, assumption Assumption) (list List, r
 
 // A quadratic rule would not finish this test.
 func TestLargeLists(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, large := range listLargeLists() {
 		t.Run(large.name, func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 var (
@@ -136,6 +138,7 @@ type randomHistory struct {
 type historyOptions struct{ id, emptyFile, omittedPaths, uncheckedRun float64 }
 
 func TestRandomHistories(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for name, options := range map[string]historyOptions{
 		"NoIDs": {}, "SomeIDs": {id: 0.4}, "EmptyFiles": {id: 0.2, emptyFile: 0.3}, "WithoutPaths": {id: 0.2, omittedPaths: 0.4},

@@ -17,6 +17,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/replica/logmerge"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // mergeCopies clones the group on the first node, from all nodes.
@@ -73,6 +74,7 @@ func startLostFixture(t *testing.T, path string, seed uint64) *testCluster {
 }
 
 func TestCloneFromLostStoresOfEarlierReleases(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for path, records := range map[string][][]byte{
 		format1FixturePath: fixtureRecords,

@@ -14,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 const cloneGroupID = 100
@@ -88,6 +89,7 @@ func TestAbandonedCloneLeavesNothing(t *testing.T) {
 }
 
 func TestInterruptedCloneIsCompleteOrUnreadable(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, data := createGroupWithPayload(c)

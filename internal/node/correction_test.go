@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/testing/slow"
 	"github.com/milvale/sidelog/internal/tools/diskdamage"
 )
 
@@ -31,6 +32,7 @@ func (n *testNode) flipBitInEachFile(pattern string, random *rand.Rand) {
 }
 
 func TestFlippedBitsInTablesOrManifestsOfAllNodesLoseNoStore(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, pattern := range []string{"*.sst", "MANIFEST-*"} {
 		t.Run(pattern, func(t *testing.T) {
 			runDamageTest(t, func(t *testing.T, c *testCluster) {

@@ -10,6 +10,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func newSlowDiskFaults(syncDelay time.Duration) faultfs.Faults {
@@ -34,6 +35,7 @@ func (g testGroup) appendFor(duration time.Duration, data []byte) {
 }
 
 func TestDegradedNodeHandsOverAndReturns(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	const reactionTime = 4 * time.Second
 	for name, test := range map[string]struct {

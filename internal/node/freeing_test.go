@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 var freeingSeedCount = flag.Uint64("freeing-seeds", 3, "number of seeds of TestFreeingSpaceNeedsNoFreeSpace")
@@ -38,6 +39,7 @@ type freeingRun struct {
 
 // I15: the groups share all segments, so no space returns without a rewrite.
 func TestFreeingSpaceNeedsNoFreeSpace(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipLargeDataInRaceBuild(t)
 	t.Parallel()
 	for seed := range *freeingSeedCount {
@@ -67,6 +69,7 @@ func TestFreeingSpaceNeedsNoFreeSpace(t *testing.T) {
 
 // I15: every table holds the keys of several groups, so no space returns without a compaction.
 func TestDeletingGroupsOfKeysNeedsNoFreeSpace(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipLargeDataInRaceBuild(t)
 	t.Parallel()
 	for name, exhaustDisk := range map[string]func(*testNode){"full": fillVolumeTwice, "restart": fillVolumeAndRestart, "cap": lowerMaxDisk} {

@@ -18,6 +18,7 @@ import (
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 const inlineRecordBytes = 128 << 10
@@ -122,6 +123,7 @@ func TestStartAndTruncateWithLargestWALAtEachFreeSpace(t *testing.T) {
 
 // The node takes records, rotates WALs and compacts in memory, and then moves its tables to the disk.
 func TestPowerLossAtEveryOperationOfAStartOnAFullDisk(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipLargeDataInRaceBuild(t)
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]

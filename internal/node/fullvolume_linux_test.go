@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func withFewInodes(n *testNode) {
@@ -63,6 +64,7 @@ func TestRestartAndTruncateWithoutFreeInodes(t *testing.T) {
 
 // I15: the segments that fences fill would take the whole inode ballast.
 func TestTruncationCommitsAfterManyFencesWithoutFreeInodes(t *testing.T) {
+	slow.SkipIfShort(t)
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroupWithRecord(100_000)
 		time.Sleep(2 * time.Second) // The nodes create their ballasts.

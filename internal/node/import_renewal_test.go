@@ -10,6 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func runVersionedCluster(t *testing.T, version uint32, test func(testGroup)) {
@@ -46,6 +47,7 @@ func (g testGroup) listSavedKeys() (keys [][]byte) {
 func (g testGroup) countKeys() int { return len(g.listSavedKeys()) }
 
 func TestListedFileIsKeptForAnother30Days(t *testing.T) {
+	slow.SkipIfShort(t)
 	keyOnlyOptions := &api.AppendOptions{IdempotencyKey: api.FormatImportKey("job", []byte("part"), api.ComputeDigest([]byte("A")), 0)}
 	for name, listFile := range map[string]func(testGroup){
 		"check": func(g testGroup) { require.Len(g.t, g.fetchMatches("part", true), 1) },

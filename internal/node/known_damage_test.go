@@ -15,9 +15,11 @@ import (
 	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func TestRebuildPassesARecordWithoutAnIntactCopy(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, records := c.createAppliedGroup(3)

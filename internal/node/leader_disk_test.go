@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // setDiskFault makes operation fail with errorName, or hang if that is empty.
@@ -78,6 +79,7 @@ func TestFullDiskIsNoWriteFailure(t *testing.T) {
 }
 
 func TestHungReadsOfOneFileOnAllNodesStopNoUpload(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()

@@ -27,6 +27,7 @@ import (
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // setFormat3 gives a stopped node the record that release 9e0eb49 would have written, with the JSON values of fields.
@@ -284,6 +285,7 @@ func TestRefusedMigrationChangesNothing(t *testing.T) {
 }
 
 func TestPowerLossAtEveryOperationOfAMigrationOnAFullDisk(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipLargeDataInRaceBuild(t)
 	runOnFixtures(t, fixturePaths, func(t *testing.T, c *testCluster) {
 		n := c.nodes[0]

@@ -14,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // takeFreeBytes acts as another program that takes all free space.
@@ -170,6 +171,7 @@ func (n *testNode) useCapUpToLevel(level disk.SpaceLevel) {
 }
 
 func TestDeferredCommandsAboveTheReserveStallNoOtherGroup(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		current, fenced, follower := c.createGroupWithRecord(100_000), c.createGroup(), c.nodes[2]
@@ -185,6 +187,7 @@ func TestDeferredCommandsAboveTheReserveStallNoOtherGroup(t *testing.T) {
 
 // FUL-4. These entries are larger than the fences of the test above. The sum of the backlogs exceeds all ballasts.
 func TestDeferredCursorMovesStallNoOtherGroup(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	t.Run("each backlog fits", func(t *testing.T) {
 		require.True(t, runTruncationsBesideDeferredCursorMoves(t, 120), "the follower stored no backlog")

@@ -11,6 +11,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 const (
@@ -46,6 +47,7 @@ func (g testGroup) appendSmallRecords(duration time.Duration) {
 
 // The records of all groups are interleaved, so that no file holds only dropped ones.
 func TestTruncatedBytesAreFreedUnderLightTraffic(t *testing.T) {
+	slow.SkipIfShort(t)
 	// The bound of 256 MiB shrinks with a disk below 2 GiB.
 	const maxDiskBytes, maxUnreclaimedBytes = 256 << 20, 32 << 20
 	runOnSmallDisks(t, maxDiskBytes, func(t *testing.T, n *testNode) {
@@ -84,6 +86,7 @@ func TestTruncatedBytesAreFreedAfterARestart(t *testing.T) {
 
 // Twice the disk's size passes through logs that keep almost half of it.
 func TestTruncatedBytesDoNotFillTheDisk(t *testing.T) {
+	slow.SkipIfShort(t)
 	const maxDiskBytes = 48 << 20
 	runOnSmallDisks(t, maxDiskBytes, func(t *testing.T, n *testNode) {
 		groups, data := n.cluster.createGroups(9), generateData(1, mediumRecordBytes)
@@ -107,6 +110,7 @@ func TestTruncatedBytesDoNotFillTheDisk(t *testing.T) {
 
 // Cursors are saved in checkpoints, which every truncation overwrites. Keys outlive their records.
 func TestOverwrittenAndDeletedRowsAreFreed(t *testing.T) {
+	slow.SkipIfShort(t)
 	const maxDiskBytes = 48 << 20
 	runOnSmallDisks(t, maxDiskBytes, func(t *testing.T, n *testNode) {
 		groups := n.cluster.createGroups(2)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // flipBit damages the second chunk of the node's first side file, which holds data.
@@ -48,6 +49,7 @@ func TestLeaderWithFlippedBitServesOnlyCorrectBytes(t *testing.T) {
 }
 
 func TestScrubRepairsUnreadFile(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		_, data := createGroupWithPayload(c)

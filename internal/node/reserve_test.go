@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func withTinyReserve(n *testNode) { n.options.MaxDiskBytes = 4 << 20 }
@@ -58,6 +59,7 @@ func TestTruncationCommitsAfterManyFencesAtZeroFreeBytes(t *testing.T) {
 }
 
 func TestOnlyCursorMovesThatFreeSpaceUseTheLastReserve(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()
@@ -134,6 +136,7 @@ func TestLeaderWithALowReserveHandsOverToAFollowerThatRefusesWrites(t *testing.T
 }
 
 func TestCursorPassesASideFileOnTheLastReserve(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()
@@ -219,6 +222,7 @@ func TestSavesOfPeerPositionsLeaveTheReserve(t *testing.T) {
 
 // FUL-4.
 func TestTruncationCommitsAfterManySmallTruncations(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const smallRecordCount = 5000

@@ -17,6 +17,7 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // runScript runs a shell script with the node's directory in $DIR and a path for a copy in $COPY.
@@ -52,6 +53,7 @@ func (g testGroup) requireNoLeader(nodes ...*testNode) {
 }
 
 func TestRestoreInPlaceCannotEraseAcknowledgedRecord(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, script := range map[string]string{
 		"rsync":                 `rsync -a --delete $COPY/ $DIR/`,
 		"rsync in place":        `rsync -a --inplace --delete $COPY/ $DIR/`,
@@ -95,6 +97,7 @@ func (n *testNode) killNode() {
 
 // No start and no periodic task lies between the copy and the crash.
 func TestRestoreOfCopyIsDetectedAfterOneWrite(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		isIdle       bool
 		crash, start func(*testNode)
@@ -133,6 +136,7 @@ func TestRestoreOfCopyIsDetectedAfterOneWrite(t *testing.T) {
 
 // These restores leave the current main store, which the peers then confirm.
 func TestPartialRestoreIsDetectedAndLosesNothing(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		script string
 		isCopy bool
@@ -275,6 +279,7 @@ func TestRolledBackImageAsksEveryKnownStoreBeforeItVotes(t *testing.T) {
 }
 
 func TestNodeStopsWhenItsDirectoryIsReplaced(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		script string
 		// affectsWAL means that not even the next append may be acknowledged.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -257,6 +258,7 @@ func TestReplacedRetentionTruncatesNothing(t *testing.T) {
 }
 
 func TestKeysBeyondTheCountLimitArePruned(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipLargeDataInRaceBuild(t)
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const surplusCount, windowCount = 1000, 10_000

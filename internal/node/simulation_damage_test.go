@@ -12,12 +12,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/testing/slow"
 	"github.com/milvale/sidelog/internal/tools/diskdamage"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 // TestRandomRecordDamage has all the checks of TestRandomFaults: damage to records costs no record, store or process (I13).
 func TestRandomRecordDamage(t *testing.T) {
+	slow.SkipIfShort(t)
 	runSeeds(t, diskdamage.ScopeRecords, append(listDamageLabels(
 		diskdamage.KindRecord, diskdamage.KindDroppedRecord, diskdamage.KindRewrittenRecord, diskdamage.KindEntryHeader,
 		diskdamage.KindFrameHeader, diskdamage.KindUnusedTail, diskdamage.KindSideFile), "replaced disk"))
@@ -25,11 +27,13 @@ func TestRandomRecordDamage(t *testing.T) {
 
 // TestRandomEveryCopyDamage may stop groups, and requires that no answer is wrong and no store or process is lost (I13).
 func TestRandomEveryCopyDamage(t *testing.T) {
+	slow.SkipIfShort(t)
 	runSeeds(t, diskdamage.ScopeEveryCopy, []string{"flip in record", "available group", "unavailable group", "download"})
 }
 
 // TestRandomFileDamage lets nodes fail and groups stop, and requires that no answer is wrong (I13).
 func TestRandomFileDamage(t *testing.T) {
+	slow.SkipIfShort(t)
 	runSeeds(t, diskdamage.ScopeAllFiles, slices.Concat([]string{"failed start", "lost store", "available group", "download"}, listDamageLabels(
 		diskdamage.KindManifest, diskdamage.KindFrameHeader, diskdamage.KindFrameBatch, diskdamage.KindTable, diskdamage.KindWAL,
 		diskdamage.KindRecord, diskdamage.KindIdentity, diskdamage.KindOtherFile)))

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func TestRandomDegradation(t *testing.T) {
+	slow.SkipIfShort(t)
 	runSeeds(t, 0, []string{"degraded node"}, (*simulation).scheduleDegradation)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
+	"github.com/milvale/sidelog/internal/testing/slow"
 	"github.com/milvale/sidelog/internal/tools/diskdamage"
 )
 
@@ -112,6 +113,7 @@ func runSeed(t *testing.T, seed uint64, damageScope diskdamage.Scope, extraSched
 }
 
 func TestRandomFaults(t *testing.T) {
+	slow.SkipIfShort(t)
 	runSeeds(t, 0, []string{
 		"acknowledged import", "acknowledged inline", "unknown", "refused disk_full", "refused invalid_argument",
 		"truncation", "power loss", "failed store", "damaged file", "download", "reused file",

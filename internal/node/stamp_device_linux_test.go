@@ -7,9 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func TestStampOnAnotherVolumeCountsOnlyOnAnotherDevice(t *testing.T) {
+	slow.SkipIfShort(t)
 	separateDirectory := t.TempDir()
 	mountSmallFileSystem(t, separateDirectory)
 	// The image of the loop device is on the device of the data directories.

@@ -11,10 +11,12 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/testing/slow"
 	"github.com/milvale/sidelog/internal/tools/diskdamage"
 )
 
 func TestDamagedTableCountsForEveryReplica(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, finder := range []string{"check", "scrub"} {
 		t.Run(finder, func(t *testing.T) {
 			runDamageTest(t, func(t *testing.T, c *testCluster) {

@@ -5,10 +5,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // The transfers of one worker take 10 ticks here, twice the delay of a takeover.
 func TestTakeoversDoNotBypassThePacedHandoverOfIdleGroups(t *testing.T) {
+	slow.SkipIfShort(t)
 	if isRaceBuild {
 		t.Skip("2,560 groups take about 50 s with the race detector")
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func withTrustedDisk(n *testNode) { n.options.TrustsDisk = true }
@@ -47,6 +49,7 @@ func TestTrustEndsAWaitAndLastsOnlyAsLongAsItIsSet(t *testing.T) {
 
 // The copy is from before or after the flag was set. Neither the start that detects it nor the next one lets it vote.
 func TestRestoredFilesOnATrustedDiskDoNotVote(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, wasTrusted := range []bool{false, true} {
 		runCluster(t, func(t *testing.T, c *testCluster) {
 			g := c.createGroup()

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // makeStalls returns a delay that stalls all writes for the first duration of each period.
@@ -70,6 +72,7 @@ func useCommitPath(m *model) {
 }
 
 func TestControllerUsesTheDeviceWithinTheTarget(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		nodeCount                     int
 		mibPerSecond, minMiBPerSecond float64

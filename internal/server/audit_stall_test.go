@@ -10,10 +10,12 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // API-3. The request goes to the leader, as those of the Go client do. A refusal would let that client use another node.
 func TestTruncationIsAnsweredBesideAStalledLog(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	const answerTimeout = requestTimeout + 2*time.Second
 	log := stalledLog{make(chan struct{}), make(chan struct{})}

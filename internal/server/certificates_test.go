@@ -26,6 +26,7 @@ import (
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // signCertificate writes NAME.crt and NAME.key to directory, as an external CA would. Without an authorityDirectory it is self-signed.
@@ -104,6 +105,7 @@ func waitUntilSafeToStop(ctx context.Context, t *testing.T, admin *client.Client
 }
 
 func TestClusterAndClientOutliveTheirFormerCertificates(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	// The cluster's start, which may take waitTimeout, needs valid certificates.
 	options, expiry := createCertificates(t), time.Now().Add(waitTimeout)

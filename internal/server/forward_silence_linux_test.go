@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/milvale/sidelog/internal/testing/slow"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -66,6 +67,7 @@ func (p *mockHTTPPeer) postBytes(sizeBytes int) error {
 }
 
 func TestPeerHTTPFailsIfTheRequestIsDropped(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	peer := startMockHTTPPeer(t, func(*mockHTTPPeer, *http.Request) {})
 	dialPeer := peer.transport.DialContext
@@ -80,6 +82,7 @@ func TestPeerHTTPFailsIfTheRequestIsDropped(t *testing.T) {
 }
 
 func TestPeerHTTPFailsIfPacketsAreDroppedAfterTheRequest(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	peer := startMockHTTPPeer(t, func(p *mockHTTPPeer, _ *http.Request) {
 		p.dropPackets()
@@ -89,6 +92,7 @@ func TestPeerHTTPFailsIfPacketsAreDroppedAfterTheRequest(t *testing.T) {
 }
 
 func TestPeerHTTPOutlastsAZeroWindow(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	peer := startMockHTTPPeer(t, func(_ *mockHTTPPeer, r *http.Request) {
 		wakeup.Sleep(t.Context(), requestTimeout+4*time.Second)
@@ -99,6 +103,7 @@ func TestPeerHTTPOutlastsAZeroWindow(t *testing.T) {
 }
 
 func TestPeerHTTPOutlastsASlowResponse(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	peer := startMockHTTPPeer(t, func(*mockHTTPPeer, *http.Request) { wakeup.Sleep(t.Context(), requestTimeout+4*time.Second) })
 	require.NoError(t, peer.postBytes(0))

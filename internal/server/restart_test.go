@@ -12,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/security"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func TestIdleReplicaOnAFullNodeIsNotHealthy(t *testing.T) {
@@ -41,6 +42,7 @@ func TestIdleReplicaOnAFullNodeIsNotHealthy(t *testing.T) {
 
 // With two of three nodes running there would be a meta leader, so the informed node is a new one, without a vote.
 func TestStartingNodeLearnsRevocationsWithoutAMetaLeader(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	directory := createCertificates(t).OutputDirectory
 	c := startCluster(t, Config{CertDirectory: directory})
@@ -66,6 +68,7 @@ func TestStartingNodeLearnsRevocationsWithoutAMetaLeader(t *testing.T) {
 }
 
 func TestRevocationOutlastsTheLossOfEveryStore(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	directory := createCertificates(t).OutputDirectory
 	c := startCluster(t, Config{CertDirectory: directory})

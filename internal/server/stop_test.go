@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // callbackReader is an empty reader that runs a function when it is reached.
@@ -76,6 +78,7 @@ func TestHTTPUploadOutlastsAChangeOfTheLeader(t *testing.T) {
 
 // Each transfer goes to the stopping leader itself, and through another node.
 func TestGracefulStopFinishesHTTPTransfers(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	c := startCluster(t, Config{})
 	c.createGroupLedBy(c.addresses[0], "events")
@@ -103,6 +106,7 @@ func TestGracefulStopFinishesHTTPTransfers(t *testing.T) {
 
 // The leader's request ends once its last bytes are in the sockets' buffers, and the entry node's probes then fail.
 func TestForwardedDownloadOutlastsTheStopOfTheLeader(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	c := startCluster(t, Config{})
 	c.createGroupLedBy(c.addresses[0], "events")

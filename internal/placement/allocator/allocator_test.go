@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // maxPeerCount allows one copyset of each size beyond the limits, which a repair may need.
@@ -133,6 +135,7 @@ func TestAllocationIsEvenWithFewPeers(t *testing.T) {
 }
 
 func TestJoiningStoresTakeTheirShare(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, c := range []struct{ before, after, zoneCount int }{{3, 4, 1}, {3, 30, 1}, {12, 15, 3}, {30, 300, 3}, {300, 301, 1}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			f := newFixture(c.before, c.zoneCount)

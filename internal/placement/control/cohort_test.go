@@ -14,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // summary is what a controller derives from its groups.
@@ -88,6 +89,7 @@ func requireCohortsMatchGroups(t *testing.T, c *Controller) {
 }
 
 func TestCohortsEqualARecomputationUnderRandomChanges(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		s := newSimulation(t, seed, 7)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // newZonedSimulation returns a settled cluster with zoneSizes nodes in the zones "0", "1" and so on.
@@ -105,6 +106,7 @@ func TestNoReplicaLeavesTheSmallZone(t *testing.T) {
 
 // Each zone always keeps a node that is, or soon becomes, able to hold a replica.
 func TestZoneSpreadSurvivesRandomOperations(t *testing.T) {
+	slow.SkipIfShort(t)
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

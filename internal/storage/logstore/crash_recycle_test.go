@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // In these scenarios the side store overwrites or shortens dropped files.
@@ -67,6 +68,7 @@ var recyclingScenarios = []struct {
 }
 
 func TestPowerLossAtEveryOperationOnRecycledFiles(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, scenario := range recyclingScenarios {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // smallSegmentsDiskBytes gives segments of four pages.
@@ -97,6 +98,7 @@ var segmentScenarios = []struct {
 }
 
 func TestPowerLossAtEveryOperationOnSegments(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, scenario := range segmentScenarios {
@@ -121,6 +123,7 @@ func TestPowerLossAtEveryOperationOnSegments(t *testing.T) {
 }
 
 func TestPowerLossAtEveryOperationOnEntriesOfFormat1(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, scenario := range crashScenarios {

@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // crashImage is a disk after power loss, with the states that each group may be in.
@@ -274,6 +275,7 @@ var crashScenarios = []struct{ name, setup, script string }{
 }
 
 func TestPowerLossAtEveryOperation(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, scenario := range crashScenarios {

@@ -13,11 +13,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // TestDamagedFileIsReportedAsDamage deletes, shortens and alters each file of the
 // main store. Any error other than ErrDamaged would keep the node from rejoining.
 func TestDamagedFileIsReportedAsDamage(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipEnumerationInRaceBuild(t)
 	const offsetCount = 120
 	n := startNodeWithImports(t)

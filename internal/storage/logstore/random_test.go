@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // generateEntry depends only on index and term, as Raft guarantees. The few labels
@@ -86,6 +87,7 @@ func requireOffsetsFound(n *testNode, random *rand.Rand) {
 // The background Writer commits while the history goes on, so writes of one group
 // wait behind links, share batches and race with unlinks.
 func TestRandomHistoriesMatchModel(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(*modelSeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

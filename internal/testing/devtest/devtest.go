@@ -20,6 +20,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/testing/slow"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
@@ -51,9 +52,10 @@ func Main(m *testing.M) {
 	os.Exit(exitCode)
 }
 
-// GetBinary returns the path of the sidelog binary, which the first call builds.
+// GetBinary returns the path of the sidelog binary, which the first call builds. With -short it skips the test.
 func GetBinary(t testing.TB) string {
 	t.Helper()
+	slow.SkipIfShort(t)
 	require.NotNil(t, buildOnce, "TestMain must call devtest.Main")
 	binary, err := buildOnce()
 	require.NoError(t, err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/testing/slow"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
@@ -21,6 +22,7 @@ const (
 // BuildRelease builds the sidelog binary of a commit from the repository's history.
 func BuildRelease(t testing.TB, commit string) string {
 	t.Helper()
+	slow.SkipIfShort(t)
 	if err := exec.Command("git", "cat-file", "-e", commit).Run(); err != nil {
 		SkipUnlessCI(t, "the checkout lacks commit %s: %v", commit, err)
 	}

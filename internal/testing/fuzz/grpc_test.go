@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 const publicPackage, peerPackage = "sidelog.v1", "sidelog.internal"
@@ -119,6 +120,7 @@ func FuzzPeerRPC(f *testing.F) { fuzzCluster(f, 4, runPeerCalls) }
 
 // The restart makes every node apply the entries and catalog records from its disk.
 func TestNoRequestPoisonsTheCluster(t *testing.T) {
+	slow.SkipIfShort(t)
 	c := startCluster(t)
 	defer c.close()
 	c.initialize(t)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // rebootNodes starts each node on its current disk, which it cannot tell from an image.
@@ -202,6 +203,7 @@ func TestDeclarationEndsTheWaitForALongerLogThatTheLostVoterHadReported(t *testi
 // Each run keeps a copy of every acknowledged record: either the declarations may be false and no disk is restored,
 // or one of five voters is stopped for good and another starts from old images. The harness checks each step.
 func TestRandomDeclarationsLoseNoRecord(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
