@@ -3,6 +3,7 @@
 package api
 
 //go:generate go -C .. tool -modfile=tools/buf/go.mod buf generate
+//go:generate go -C .. tool -modfile=tools/buf/go.mod buf generate --template buf.gen.unsafe.yaml
 
 import (
 	"context"
