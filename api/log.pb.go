@@ -836,7 +836,10 @@ type AppendRequest struct {
 	Records []*NewRecord           `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
 	Options *AppendOptions         `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
 	// Echoed in the response.
-	RequestId     uint64 `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId uint64 `protobuf:"varint,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Appends nothing. The leader answers at once with a value for Producer.min_offset
+	// as the response's offset, and index 0. Release a8ff57eb ignores this field.
+	IsOffsetProbe bool `protobuf:"varint,6,opt,name=is_offset_probe,json=isOffsetProbe,proto3" json:"is_offset_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +907,13 @@ func (x *AppendRequest) GetRequestId() uint64 {
 		return x.RequestId
 	}
 	return 0
+}
+
+func (x *AppendRequest) GetIsOffsetProbe() bool {
+	if x != nil {
+		return x.IsOffsetProbe
+	}
+	return false
 }
 
 type AppendResponse struct {
@@ -4828,14 +4838,15 @@ const file_api_log_proto_rawDesc = "" +
 	"\fend_position\x18\x03 \x01(\x04R\vendPosition\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\x19\n" +
-	"\blost_end\x18\x06 \x01(\bR\alostEnd\"\xc5\x01\n" +
+	"\blost_end\x18\x06 \x01(\bR\alostEnd\"\xed\x01\n" +
 	"\rAppendRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12/\n" +
 	"\arecords\x18\x03 \x03(\v2\x15.sidelog.v1.NewRecordR\arecords\x123\n" +
 	"\aoptions\x18\x04 \x01(\v2\x19.sidelog.v1.AppendOptionsR\aoptions\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\x04R\trequestId\"\xd9\x01\n" +
+	"request_id\x18\x05 \x01(\x04R\trequestId\x12&\n" +
+	"\x0fis_offset_probe\x18\x06 \x01(\bR\risOffsetProbe\"\xd9\x01\n" +
 	"\x0eAppendResponse\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

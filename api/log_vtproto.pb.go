@@ -246,6 +246,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.GroupId = m.GroupId
 	r.Options = m.Options.CloneVT()
 	r.RequestId = m.RequestId
+	r.IsOffsetProbe = m.IsOffsetProbe
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*NewRecord, len(rhs))
 		for k, v := range rhs {
@@ -1939,6 +1940,9 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 		return false
 	}
 	if this.RequestId != that.RequestId {
+		return false
+	}
+	if this.IsOffsetProbe != that.IsOffsetProbe {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4574,6 +4578,16 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOffsetProbe {
+		i--
+		if m.IsOffsetProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.RequestId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestId))
@@ -8375,6 +8389,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.RequestId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestId))
 	}
+	if m.IsOffsetProbe {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11416,6 +11433,26 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOffsetProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOffsetProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21435,6 +21472,26 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOffsetProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOffsetProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -119,14 +119,14 @@ func (b *batch) reserve(extraBytes int) {
 	}
 }
 
-// appendRequest adds the batch to an encoded AppendRequests. header holds the
-// other fields of its request: concatenated protobuf encodings merge.
-func (b *batch) appendRequest(message []byte, header *api.AppendRequest) []byte {
+// appendRequest adds a request to an encoded AppendRequests. header holds the
+// fields other than the encoded records: concatenated protobuf encodings merge.
+func appendRequest(message, records []byte, header *api.AppendRequest) []byte {
 	headerBytes := header.SizeVT()
-	message = appendMessageHeader(message, requestsField, headerBytes+len(*b.records))
+	message = appendMessageHeader(message, requestsField, headerBytes+len(records))
 	message = slices.Grow(message, headerBytes)[:len(message)+headerBytes]
 	_, _ = header.MarshalToSizedBufferVT(message) // It has no field that can fail.
-	return append(message, *b.records...)
+	return append(message, records...)
 }
 
 func appendMessageHeader(buffer []byte, field protowire.Number, sizeBytes int) []byte {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -145,6 +146,8 @@ func startAppend(ctx context.Context, group *client.Group, data string, options 
 // streamHooks injects faults into the streams of one method.
 type streamHooks struct {
 	method string
+	// seesProbes passes the messages of offset probes to beforeSend and afterReceive too.
+	seesProbes bool
 	// beforeSend may return an error, which ends the stream without sending the message.
 	beforeSend func(message any) error
 	// afterReceive may return an error, which replaces the message.
@@ -177,7 +180,7 @@ type hookedStream struct {
 }
 
 func (s *hookedStream) SendMsg(message any) error {
-	if s.hooks.beforeSend != nil {
+	if s.hooks.beforeSend != nil && s.isVisible(message) {
 		if err := s.hooks.beforeSend(message); err != nil {
 			s.cancel()
 			return err
@@ -196,7 +199,28 @@ func (s *hookedStream) RecvMsg(message any) error {
 		}
 		return err
 	}
+	if !s.isVisible(message) {
+		return nil
+	}
 	return s.hooks.afterReceive(message)
+}
+
+func (s *hookedStream) isVisible(message any) bool {
+	return s.hooks.seesProbes || !hasOnlyProbes(message)
+}
+
+// hasOnlyProbes reports whether message holds nothing but offset probes, or their successful responses.
+func hasOnlyProbes(message any) bool {
+	switch message := message.(type) {
+	case *api.AppendRequests:
+		var decoded api.AppendRequests
+		return decoded.UnmarshalVT(message.ProtoReflect().GetUnknown()) == nil &&
+			!slices.ContainsFunc(decoded.Requests, func(request *api.AppendRequest) bool { return !request.IsOffsetProbe })
+	case *api.AppendResponses:
+		return !slices.ContainsFunc(message.Responses, func(response *api.AppendResponse) bool { return response.Index != 0 || response.Error != nil })
+	default:
+		return false
+	}
 }
 
 var errInjected = api.Unknownf(api.Code_CODE_UNAVAILABLE, "injected connection failure")

@@ -5,6 +5,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -52,7 +53,7 @@ func (g *Group) markOffsetRecent() {
 	g.offsetExpiryTime.Store(int64(time.Since(clockOrigin) + maxOffsetAge))
 }
 
-// refreshOffset reads the leader's next offset. After a refusal the append
+// refreshOffset reads the leader's next offset for an upload. After a refusal the upload
 // proceeds with the old offset, which is still valid, and gets its own error.
 //
 // Every applied offset is a valid min_offset, so the leader need not ask a quorum. One that has been
@@ -75,37 +76,31 @@ func (g *Group) refreshOffset(ctx context.Context, router router) error {
 	return nil
 }
 
-// needsOffset reports whether b must wait for refreshOffset.
+// needsOffset reports whether b must wait for an offset probe.
 func (p *pipeline) needsOffset(b *batch) bool {
 	return !b.isUnknown && b.settings.importFile == nil && !p.group.hasRecentOffset()
 }
 
-// startOffsetRefresh uses no call's context, because the oldest call of a backlog has less than a round trip left.
-func (p *pipeline) startOffsetRefresh() {
-	if p.group.client.isClosed() {
-		return
+// addProbe encodes a request for the next offset of p's group, and returns its request ID. It costs
+// no more than an append, whereas a GetGroup call costs ten times as much. A node that ignores
+// is_offset_probe takes it for an append whose condition fails, and names the offset in its refusal.
+func (m *outgoingMessage) addProbe(p *pipeline) uint64 {
+	return m.addRequest(p, nil, &api.AppendRequest{IsOffsetProbe: true, Records: probeRecords, Options: probeOptions})
+}
+
+var (
+	probeRecords = []*api.NewRecord{{}}
+	probeOptions = &api.AppendOptions{ExpectedOffset: new(uint64(math.MaxUint64))}
+)
+
+// handleProbeResponse treats a final refusal as refreshOffset does. Any other failure repeats the probe.
+func (p *pipeline) handleProbeResponse(response *api.AppendResponse) {
+	p.probeRequestID, p.hasProgress = 0, true
+	p.inFlightCount--
+	if response.Error == nil || p.backOff(response.Error) != nil {
+		p.retrier = retrier{}
+		storeMax(&p.group.nextOffset, max(response.Offset, response.Error.GetNextOffset()))
+		p.group.markOffsetRecent()
 	}
-	p.isRefreshingOffset = true
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), maxOffsetAge)
-		defer cancel()
-		_ = p.group.refreshOffset(ctx, offsetRouter{p.group.newLeaderRouter(), p}) // schedule repeats it while a call waits.
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.isRefreshingOffset = false
-		p.schedule()
-	}()
-}
-
-// offsetRouter gives a pipeline the failures of its refreshOffset, which an expired call reports.
-type offsetRouter struct {
-	*leaderRouter
-	pipeline *pipeline
-}
-
-func (r offsetRouter) recordFailure(target *node, failure *api.Error, failingFor time.Duration) *api.Error {
-	r.pipeline.mutex.Lock()
-	r.pipeline.retrier.recordCause(failure)
-	r.pipeline.mutex.Unlock()
-	return r.leaderRouter.recordFailure(target, failure, failingFor)
+	p.schedule()
 }

@@ -2,9 +2,9 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -63,27 +63,54 @@ func TestFirstAppendIsRetriedAfterOtherProducersExpired(t *testing.T) {
 	require.EqualValues(t, producerCount+4, f.getStatus(group).NextOffset)
 }
 
-func TestOffsetRefreshOutlivesTheCallThatStartedIt(t *testing.T) {
+func TestOffsetProbeOutlivesTheCallThatStartedIt(t *testing.T) {
+	t.Parallel()
 	f := startFixture(t, devcluster.Config{})
+	created := f.createGroup()
+	f.append(created, "earlier")
 	firstCtx, cancelFirst := context.WithCancel(f.ctx)
-	refreshErrors := make(chan error, 1)
-	var firstRefresh sync.Once
-	intercept := func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-		if method == api.Log_GetGroup_FullMethodName {
-			firstRefresh.Do(func() {
-				cancelFirst()
-				refreshErrors <- ctx.Err()
-			})
+	firstErrors, isEnded, probeCount := make(chan error, 1), make(chan struct{}), atomic.Int64{}
+	group := f.reopen(created, streamHooks{method: api.Log_AppendStream_FullMethodName, seesProbes: true, afterReceive: func(message any) error {
+		if hasOnlyProbes(message) && probeCount.Add(1) == 1 {
+			cancelFirst()
+			<-isEnded
 		}
-		return invoke(ctx, method, request, response, conn, options...)
-	}
-	group := f.reopen(f.createGroup(), client.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(intercept)}})
-	group.AppendAsync(firstCtx, []byte("first"), func(client.AppendResult, error) {})
-	require.NoError(t, <-refreshErrors)
-	f.append(group, "second")
+		return nil
+	}}.buildConfig())
+	group.AppendAsync(firstCtx, []byte("first"), func(_ client.AppendResult, err error) {
+		firstErrors <- err
+		close(isEnded)
+	})
+	<-isEnded
+	require.EqualValues(t, 1, f.append(group, "second").Offset)
+	require.EqualValues(t, 1, probeCount.Load())
+	require.Equal(t, api.Outcome_OUTCOME_REFUSED, api.AsError(<-firstErrors).Outcome)
 }
 
-func TestOffsetRefreshAsksNoQuorumUnlessItReachesAFollower(t *testing.T) {
+func TestLostOffsetProbeIsRepeatedAndGetsTheOffsetFromAnyRelease(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Config{})
+	group := f.createGroup()
+	f.append(group, "earlier")
+	for _, ignoresField := range []bool{false, true} {
+		expectedOffset, failFirst := f.getStatus(group).NextOffset, failOnce(matchAny)
+		var minOffset atomic.Uint64
+		hooks := streamHooks{method: api.Log_AppendStream_FullMethodName, seesProbes: true, beforeSend: func(message any) error {
+			requests := message.(*api.AppendRequests)
+			encoded := requests.ProtoReflect().GetUnknown()
+			requests.Reset()
+			err := requests.UnmarshalVT(encoded)
+			request := requests.Requests[0]
+			request.IsOffsetProbe = request.IsOffsetProbe && !ignoresField
+			minOffset.Store(request.Options.GetProducer().GetMinOffset())
+			return cmp.Or(err, failFirst(message))
+		}}
+		require.Equal(t, expectedOffset, f.append(f.reopen(group, hooks.buildConfig()), "next").Offset)
+		require.Equal(t, expectedOffset, minOffset.Load())
+	}
+}
+
+func TestOffsetRefreshOfUploadAsksNoQuorumUnlessItReachesAFollower(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, devcluster.Config{})
 	for _, isFollower := range []bool{false, true} {
@@ -100,7 +127,9 @@ func TestOffsetRefreshAsksNoQuorumUnlessItReachesAFollower(t *testing.T) {
 			}
 			return err
 		}
-		f.append(f.reopen(group, client.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(intercept)}}), "second")
+		reopened := f.reopen(group, client.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(intercept)}})
+		_, err := reopened.Append(f.ctx, generateData(1, api.SideloadThresholdBytes))
+		require.NoError(t, err)
 		require.Equal(t, api.Consistency_CONSISTENCY_FOLLOWER, consistencies[0])
 		require.Equal(t, isFollower, slices.Contains(consistencies, api.Consistency_CONSISTENCY_LEADER))
 	}

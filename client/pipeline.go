@@ -67,8 +67,8 @@ type pipeline struct {
 	sendProgress sendProgress
 	isScheduled  bool
 	isUploading  bool
-	// isRefreshingOffset is set while startOffsetRefresh has a request running.
-	isRefreshingOffset bool
+	// probeRequestID is nonzero while an offset probe is in flight, which is then the only attempt.
+	probeRequestID uint64
 	// needsRewind is set while a failed batch waits for the other attempts to end.
 	needsRewind bool
 	// splitSequence, if nonzero, is the batch to split at that rewind.
@@ -186,19 +186,16 @@ func (p *pipeline) remove(b *batch) {
 	p.releaseBarriers()
 }
 
-// canSend reports whether p.unsent may be sent now.
-func (p *pipeline) canSend() bool { return p.isUnsentDue() && !p.needsOffset(p.unsent) }
-
-// isUnsentDue is canSend without the need for a recent offset.
-func (p *pipeline) isUnsentDue() bool {
+// canSend reports whether p.unsent, or the offset probe that it needs, may be sent now.
+func (p *pipeline) canSend() bool {
 	b := p.unsent
-	if b == nil || b.isSkipped || b.uploadData != nil || p.needsRewind || p.isUploading || !p.retryTime.IsZero() {
+	if b == nil || b.isSkipped || b.uploadData != nil || p.needsRewind || p.isUploading || p.probeRequestID != 0 || !p.retryTime.IsZero() {
 		return false
 	}
 	if b == p.head {
 		return true
 	}
-	if b.isOpen && p.group.client.budget.callCount.Load() > backlogCallCount {
+	if (b.isOpen && p.group.client.budget.callCount.Load() > backlogCallCount) || (p.inFlightCount > 0 && p.needsOffset(b)) {
 		return false
 	}
 	sequence := b.sequence
@@ -252,11 +249,6 @@ func (p *pipeline) schedule() {
 		}
 		p.isScheduled = true
 		p.stream.enqueue(p)
-	case !p.isScheduled && !p.isRefreshingOffset && p.isUnsentDue() && p.needsOffset(p.unsent):
-		if p.inFlightCount == 0 {
-			p.target = p.router.chooseNode() // An expired call names it.
-		}
-		p.startOffsetRefresh()
 	}
 }
 
@@ -286,6 +278,10 @@ func (p *pipeline) collect(stream *appendStream, message *outgoingMessage) {
 	p.isScheduled = false
 	for p.canSend() && p.fitsStream() && !message.isFull() {
 		b := p.unsent
+		if p.inFlightCount == 0 && p.needsOffset(b) {
+			p.probeRequestID, p.inFlightCount = message.addProbe(p), 1
+			break
+		}
 		if b.sequence == 0 {
 			if !p.shedCalls(b, message) {
 				p.remove(b)
@@ -329,6 +325,10 @@ func (p *pipeline) shedCalls(b *batch, message *outgoingMessage) (hasCalls bool)
 func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, due *completions) (isLate bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if response.RequestId == p.probeRequestID && source == p.target {
+		p.handleProbeResponse(response)
+		return false
+	}
 	b := p.head
 	for b != p.unsent && b.requestID != response.RequestId {
 		b = b.next

@@ -122,14 +122,19 @@ func (m *outgoingMessage) isFull() bool { return len(m.encoded) >= maxMessageByt
 
 // add encodes one attempt of b and returns its request ID.
 func (m *outgoingMessage) add(p *pipeline, b *batch) uint64 {
-	m.lastRequestID++
 	m.callCount += len(b.calls)
-	m.header.Group, m.header.GroupId, m.header.RequestId = p.group.name, p.group.id, m.lastRequestID
 	b.settings.fillOptions(m.header.Options)
 	producer := m.header.Options.Producer
 	producer.Id, producer.Sequence, producer.MinOffset = p.producerID, b.sequence, b.bound.minOffset
 	producer.MinSequence, producer.PreviousSequence = p.getMinSequence(b), b.previousSequence
-	m.encoded = b.appendRequest(m.encoded, m.header)
+	return m.addRequest(p, *b.records, m.header)
+}
+
+// addRequest sets the group and the request ID of header.
+func (m *outgoingMessage) addRequest(p *pipeline, records []byte, header *api.AppendRequest) uint64 {
+	m.lastRequestID++
+	header.Group, header.GroupId, header.RequestId = p.group.name, p.group.id, m.lastRequestID
+	m.encoded = appendRequest(m.encoded, records, header)
 	m.senders = append(m.senders, p)
 	m.inFlightCount++
 	return m.lastRequestID

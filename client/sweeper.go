@@ -139,5 +139,5 @@ func (p *pipeline) abandonAttempts() {
 		b.isUnknown, b.requestID = b.mayBeInLog(), 0
 	}
 	p.retrier.lastFailure = newNoAnswerError(p.target)
-	p.inFlightCount, p.isScheduled, p.needsRewind, p.isRecovering = 0, false, true, true
+	p.inFlightCount, p.probeRequestID, p.isScheduled, p.needsRewind, p.isRecovering = 0, 0, false, true, true
 }

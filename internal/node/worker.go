@@ -91,6 +91,13 @@ func (w *worker) post(tasks ...task) bool {
 	return true
 }
 
+// postAppends is post for appends, which a stopped worker refuses.
+func (w *worker) postAppends(tasks ...task) {
+	if !w.post(tasks...) {
+		w.refuseAppends(tasks)
+	}
+}
+
 // HandleDurableWrites queues all of a sync's writes at once, so that one turn
 // completes them and their acknowledgements to one peer share a frame.
 func (w *worker) HandleDurableWrites(writes []*logstore.Write) {

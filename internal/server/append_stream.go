@@ -179,7 +179,7 @@ func (s *appendStream) startLocally(request *api.AppendRequest, costBytes int64,
 	}
 	s.service.startAppend(ctx, request, func(response *api.AppendResponse) {
 		s.service.releaseAppend(admission)
-		if sampleTime != nil && response.Error == nil {
+		if sampleTime != nil && response.Index != 0 {
 			s.service.metrics.appendLatency.observeSince(*sampleTime)
 		}
 		done(response)

@@ -69,11 +69,14 @@ func (m *metrics) countError(err error) error {
 }
 
 func (m *metrics) countAppendResponses(responses []*api.AppendResponse) {
-	m.streamAppends.Add(float64(len(responses)))
+	appendCount := len(responses)
 	for _, response := range responses {
 		if response.Error != nil {
 			m.errors.WithLabelValues(response.Error.Code.Label()).Inc()
 			m.countWriteFailure(response.Error)
+		} else if response.Index == 0 {
+			appendCount-- // It answers an offset probe.
 		}
 	}
+	m.streamAppends.Add(float64(appendCount))
 }
