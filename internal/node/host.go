@@ -15,7 +15,7 @@ import (
 type workerHost struct{ *worker }
 
 func (h workerHost) Submit(write *logstore.Write) {
-	write.Listener = h.worker
+	write.Listener = h.listener
 	h.writes = append(h.writes, write)
 }
 

@@ -26,8 +26,9 @@ func getMaxInboxBytes(budget memory.Budget) int {
 // takes the whole inbox, so batches grow with the load. A turn is
 // takeInbox, runTask for each task, and finishTurn, which passes the output to the outbox.
 type worker struct {
-	node *Node
-	set  *replica.Set
+	node     *Node
+	set      *replica.Set
+	listener *logstore.Listener
 
 	mutex      sync.Mutex
 	inbox      []task
@@ -65,7 +66,7 @@ type task struct {
 func newWorker(n *Node) *worker {
 	w := &worker{node: n, maxInboxBytes: getMaxInboxBytes(n.config.Memory), isScheduled: true, frames: map[uint64]*[]byte{}}
 	n.pool.unstoppedWorkers.Add(1)
-	w.inboxDrained = sync.NewCond(&w.mutex)
+	w.inboxDrained, w.listener = sync.NewCond(&w.mutex), logstore.NewListener(w.postDurableWrites)
 	w.set = replica.NewSet(replica.Config{
 		StoreID: n.storeID, Store: n.store, Host: workerHost{w}, Logger: n.config.Logger, Confirmations: n.confirmation.getPeerConfirmations(),
 		MaxProducerBytes: n.config.Memory.GetShareBytes(memory.Producers) / int64(n.config.WorkerCount),
@@ -98,9 +99,9 @@ func (w *worker) postAppends(tasks ...task) {
 	}
 }
 
-// HandleDurableWrites queues all of a sync's writes at once, so that one turn
+// postDurableWrites queues all of a sync's writes at once, so that one turn
 // completes them and their acknowledgements to one peer share a frame.
-func (w *worker) HandleDurableWrites(writes []*logstore.Write) {
+func (w *worker) postDurableWrites(writes []*logstore.Write) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.isStopped {

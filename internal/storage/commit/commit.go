@@ -28,7 +28,7 @@ type Batch interface {
 	Encode(frame *segmentlog.Frame, metadata *pebble.Batch) error
 	// SavePosition records outside the main store that the batch is durable.
 	SavePosition() error
-	// Acknowledge releases the dropped side files and completes the writes.
+	// Acknowledge releases the dropped side files. The writes complete when Commit returns.
 	Acknowledge()
 }
 

@@ -30,13 +30,13 @@ func commitInBatches(t *testing.T, writes []*Write) (batches [][]*Write) {
 	var lastSyncCount uint64
 	for _, write := range writes {
 		durable.Add(1)
-		write.OnDurable = func() {
+		write.Listener = NewListener(func([]*Write) {
 			if syncCount := n.store.history.syncCount.Load(); syncCount != lastSyncCount {
 				batches, lastSyncCount = append(batches, nil), syncCount
 			}
 			batches[len(batches)-1] = append(batches[len(batches)-1], write)
 			durable.Done()
-		}
+		})
 	}
 	n.writer.Submit(writes...)
 	durable.Wait()
@@ -83,7 +83,7 @@ func TestBulkWritesWaitForTheDiskAndPayTheirSize(t *testing.T) {
 	n.writer = NewWriter(n.store)
 	queue, bulk, durable := n.files.GetQueue(), newSizedWrite(1, 4_000_000), make(chan struct{}, 1)
 	permit := queue.Submit(scheduler.Request{CostBytes: 1 << 30})
-	bulk.OnDurable = func() { durable <- struct{}{} }
+	bulk.Listener = NewListener(func([]*Write) { durable <- struct{}{} })
 	n.writer.Submit(bulk)
 	for range 2 {
 		require.NoError(t, n.writer.Commit(t.Context(), newSizedWrite(2, 256)))

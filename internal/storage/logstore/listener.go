@@ -2,41 +2,29 @@ package logstore
 
 import "slices"
 
-// Listener receives durable writes from a Writer.
-type Listener interface {
-	// HandleDurableWrites gets the listener's writes of one batch, in commit order. It
-	// runs on the committing goroutine, must not block, and must not retain the slice.
-	HandleDurableWrites(writes []*Write)
+// Listener is how a submitter learns that its writes are durable. It serves one store.
+type Listener struct {
+	handle func(writes []*Write)
+	// durable belongs to the committing goroutine.
+	durable []*Write
 }
 
-// listenerQueues sorts the writes of a batch by Listener. It has one element for each of a node's workers.
-type listenerQueues []listenerQueue
+// NewListener returns a Listener that passes handle its writes of one batch, in commit order. handle
+// runs on the committing goroutine, must not block, and must not retain the slice.
+func NewListener(handle func(writes []*Write)) *Listener { return &Listener{handle: handle} }
 
-type listenerQueue struct {
-	listener Listener
-	writes   []*Write
-}
-
-// notifyDurable calls each Listener of writes once.
-func (queues *listenerQueues) notifyDurable(writes []*Write) {
+// notifyDurable calls each Listener of writes once. The caller must not use the writes afterwards.
+func notifyDurable(writes []*Write) {
+	listeners := make([]*Listener, 0, 16)
 	for _, write := range writes {
-		if write.Listener != nil {
-			queue := queues.getQueue(write.Listener)
-			queue.writes = append(queue.writes, write)
+		if l := write.Listener; l != nil {
+			if l.durable = append(l.durable, write); len(l.durable) == 1 {
+				listeners = append(listeners, l)
+			}
 		}
 	}
-	for i := range *queues {
-		if queue := &(*queues)[i]; len(queue.writes) > 0 {
-			queue.listener.HandleDurableWrites(queue.writes)
-			queue.writes = slices.Delete(queue.writes, 0, len(queue.writes))
-		}
+	for _, l := range listeners {
+		l.handle(l.durable)
+		l.durable = slices.Delete(l.durable, 0, len(l.durable))
 	}
-}
-
-func (queues *listenerQueues) getQueue(listener Listener) *listenerQueue {
-	index := slices.IndexFunc(*queues, func(queue listenerQueue) bool { return queue.listener == listener })
-	if index < 0 {
-		index, *queues = len(*queues), append(*queues, listenerQueue{listener: listener})
-	}
-	return &(*queues)[index]
 }

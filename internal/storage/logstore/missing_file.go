@@ -84,7 +84,7 @@ func (w *Write) dropsOwnFile(fileIndex int) bool {
 }
 
 // takeChanges moves the changes of later to w, so that no batch boundary separates them. Both must be linked.
-// later keeps its callbacks, and still completes in order.
+// later keeps its Listener, and still completes in order.
 func (w *Write) takeChanges(later *Write) {
 	for _, op := range later.operations {
 		if op.kind == operationSetReference {

@@ -180,12 +180,12 @@ func (n *testNode) queueWrite(log *Log, write *Write) {
 	n.candidates[groupID] = append(n.candidates[groupID], n.models[groupID].clone())
 	n.mutex.Unlock()
 	n.durable.Add(1)
-	write.OnDurable = func() {
+	write.Listener = NewListener(func([]*Write) {
 		defer n.durable.Done()
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		n.candidates[groupID] = n.candidates[groupID][1:]
-	}
+	})
 	n.pending = append(n.pending, pendingWrite{log, write})
 	if n.writer != nil {
 		n.writer.Submit(write)
