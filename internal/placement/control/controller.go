@@ -70,7 +70,7 @@ type group struct {
 
 	// Bits by member index, meaningful while config is the initial one. removedFounders marks the holders that have only a tombstone.
 	holders, creating, removedFounders uint8
-	late                               *lateFounders // usually nil
+	late                               *pendingInitialMembers // usually nil
 	// unlistedHolderIDs holds the stores that have reported a replica, and are no members of config. It may be outdated.
 	unlistedHolderIDs []uint64
 	// predecessorIDs holds the groups that a recovery replaced with this one, the latest first.

@@ -211,7 +211,7 @@ func (b balancer) shedBytes(donor *store, receivers []*store) {
 		}
 		var receiverIDs []uint64
 		for _, s := range receivers {
-			if s.canRelieve(donor, g.sizeBytes) && b.CanReceive(s.record.Id, false) {
+			if s.staysEmptierThan(donor, g.sizeBytes) && b.CanReceive(s.record.Id, false) {
 				receiverIDs = append(receiverIDs, s.record.Id)
 			}
 		}
@@ -245,8 +245,8 @@ func (b balancer) replaceInOtherZone(g *group, donor *store, receiverIDs []uint6
 	return target
 }
 
-// canRelieve reports whether the store, with sizeBytes more, is still clearly emptier than donor. So the moves come to an end.
-func (s *store) canRelieve(donor *store, sizeBytes uint64) bool {
+// staysEmptierThan reports whether the store, with sizeBytes more, is still clearly emptier than donor. So the moves come to an end.
+func (s *store) staysEmptierThan(donor *store, sizeBytes uint64) bool {
 	hasMoreSpace := !s.refusesImports() && s.status.DiskAvailableBytes > 4*donor.status.DiskAvailableBytes+s.incomingBytes+sizeBytes
 	return s.hasRoomFor(sizeBytes) &&
 		(s.getUtilization(sizeBytes) <= donor.getUtilization(0)-fillingEndMargin || (donor.blocksImports() && hasMoreSpace))
