@@ -127,23 +127,66 @@ func TestMissingLastSegmentCostsOnlyItsEntries(t *testing.T) {
 	}
 }
 
+// A summary of extendedEntryCount entries needs the tail file's extension, and one of excessiveEntryCount an empty frame.
+const extendedEntryCount, excessiveEntryCount = 4000, 20000
+
 func TestLastFrameWithLargeSummaryIsRestoredOrDetected(t *testing.T) {
-	const entryCount = 4000
-	for _, isDiskFull := range []bool{false, true} {
-		l := startTestLog(t)
-		if isDiskFull {
-			l.space.Store(&Space{})
+	for entryCount, frameCount := range map[int]uint64{extendedEntryCount: 1, excessiveEntryCount: 2} {
+		for _, isDiskFull := range []bool{false, true} {
+			l := startTestLog(t)
+			if isDiskFull {
+				l.space.Store(&Space{})
+			}
+			l.addEntries(1, entryCount, 1)
+			l.commitVote(0)
+			image := l.loadCrashImage(1)
+			image.flipBit(l.listSegmentPaths()[0], 0)
+			if err := image.open(); isDiskFull {
+				require.ErrorIs(t, err, ErrDamaged)
+				require.EqualValues(t, tailFileBytes, l.getTailFileBytes())
+			} else {
+				require.NoError(t, err)
+				require.Equal(t, frameCount, l.tail.sequence, "each frame costs a sync")
+				image.requireVote(0)
+				image.requireConsistent()
+			}
 		}
-		l.addEntries(1, entryCount, 1)
-		l.commitVote(0)
-		image := l.loadCrashImage(1)
-		image.flipBit(l.listSegmentPaths()[0], 0)
-		if err := image.open(); isDiskFull {
-			require.ErrorIs(t, err, ErrDamaged)
-		} else {
-			require.NoError(t, err)
-			image.requireVote(0)
-			image.requireConsistent()
+	}
+}
+
+func (l *testLog) getTailFileBytes() int64 {
+	info, err := l.fs.Stat(tailFilePath)
+	require.NoError(l.t, err)
+	return info.Size()
+}
+
+func TestDamagedExtensionOfTheTailFile(t *testing.T) {
+	l := startTestLog(t)
+	l.addEntries(1, extendedEntryCount, 1)
+	l.commitVote(0)
+	// The record of frame 1 is in slot 1.
+	offsets := []int64{tailFileBytes + 128<<10, tailFileBytes + 3*128<<10}
+	for _, isUnreadable := range []bool{false, true} {
+		for _, damagedOffsets := range [][]int64{offsets[:1], offsets[1:], offsets} {
+			image := l.loadCrashImage(1)
+			image.flipBit(l.listSegmentPaths()[0], 0)
+			for _, offset := range damagedOffsets {
+				if isUnreadable {
+					require.NoError(t, image.fs.AddBadBlocks([]faultfs.BadBlock{{Path: tailFilePath, Offset: offset + pageBytes}}))
+				} else {
+					image.flipBit(tailFilePath, offset+pageBytes)
+				}
+			}
+			switch err := image.open(); {
+			case len(damagedOffsets) == 1:
+				require.NoError(t, err)
+				image.requireVote(0)
+			case isUnreadable:
+				require.ErrorIs(t, err, syscall.EIO)
+				require.NotErrorIs(t, err, ErrDamaged)
+			default:
+				require.ErrorIs(t, err, ErrDamaged)
+			}
 		}
 	}
 }
