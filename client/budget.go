@@ -27,16 +27,12 @@ type budget struct {
 // usage counts the pending bytes of a client or of one group.
 type usage struct {
 	usedBytes atomic.Int64
-	// released wakes one waiter, which wakes the next.
-	released chan struct{}
+	// released wakes one waiter, which wakes the next. The first waiter creates it, because most groups never have one.
+	released atomic.Pointer[chan struct{}]
 }
 
-func (u *usage) initialize() { u.released = make(chan struct{}, 1) }
-
 func newBudget(limitBytes int64) *budget {
-	b := &budget{limitBytes: limitBytes, runners: make(chan struct{}, maxRunnerCount)}
-	b.initialize()
-	return b
+	return &budget{limitBytes: limitBytes, runners: make(chan struct{}, maxRunnerCount)}
 }
 
 // acquire admits any size while usage is below the limits, so a large append
@@ -63,8 +59,13 @@ func (u *usage) add(ctx context.Context, closed <-chan struct{}, sizeBytes int, 
 	hasWaited := false
 	for !hasRoom() {
 		hasWaited = true
+		released := u.released.Load()
+		if released == nil {
+			u.released.CompareAndSwap(nil, new(make(chan struct{}, 1)))
+			continue // A release may have found no channel.
+		}
 		select {
-		case <-u.released:
+		case <-*released:
 		case <-ctx.Done():
 			return false
 		case <-closed:
@@ -84,7 +85,9 @@ func (u *usage) release(sizeBytes int) {
 }
 
 func (u *usage) wakeWaiter() {
-	wakeup.Notify(u.released)
+	if released := u.released.Load(); released != nil {
+		wakeup.Notify(*released)
+	}
 }
 
 func (b *budget) waitUntilEmpty() {

@@ -6,7 +6,6 @@ package client
 
 import (
 	"context"
-	"sync"
 
 	"github.com/milvale/sidelog/api"
 )
@@ -67,13 +66,13 @@ func (g *Group) selectPipeline(ctx context.Context, sizeBytes int, settings *app
 	return &g.appends // It fails the call in order.
 }
 
-func (g *Group) initializeBulk() {
-	g.bulkUsage.initialize()
-	g.getBulkPipeline = sync.OnceValue(func() *pipeline {
+func (g *Group) getBulkPipeline() *pipeline {
+	if g.bulkPipeline.Load() == nil {
 		p := new(pipeline)
 		p.initialize(g)
-		return p
-	})
+		g.bulkPipeline.CompareAndSwap(nil, p)
+	}
+	return g.bulkPipeline.Load()
 }
 
 // barrier waits for the batches up to position.

@@ -23,8 +23,8 @@ type Group struct {
 	appends         pipeline
 	usage           usage
 	uploadProducers producerPool
-	// getBulkPipeline returns the pipeline of blocking bulk calls, which they use once isConcurrent is set.
-	getBulkPipeline func() *pipeline
+	// bulkPipeline is that of blocking bulk calls, which they use once isConcurrent is set.
+	bulkPipeline atomic.Pointer[pipeline]
 	isConcurrent    atomic.Bool
 	bulkUsage       usage
 
@@ -241,10 +241,9 @@ func (c *Client) findGroup(name string) *Group {
 func (c *Client) registerGroup(name string, found *api.Route) *Group {
 	group := &Group{client: c, name: name, id: found.GroupId, replicaSeed: rand.N(math.MaxInt16)}
 	group.appends.initialize(group)
-	group.usage.initialize()
-	group.initializeBulk()
-	group.route.Store(&route{replicas: c.seeds})
-	group.setRoute(found.Replicas, found.Leader)
+	if group.setRoute(found.Replicas, found.Leader); group.route.Load() == nil {
+		group.route.Store(&route{replicas: c.seeds})
+	}
 	group.isIDUnconfirmed.Store(found.Stale)
 	group.replicaCount.Store(found.ReplicaCount)
 
