@@ -6,6 +6,8 @@ import (
 
 // Limits that every node enforces.
 const (
+	// MaxGroupCount limits the groups of a cluster, which its meta voters keep in memory.
+	MaxGroupCount = 1_200_000
 	// SideloadThresholdBytes is the size from which a single record is stored in a side file.
 	SideloadThresholdBytes = 256 << 10
 	// DefaultMaxRecordBytes is the default limit on one record.

@@ -1,13 +1,19 @@
 package cli
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"math"
+	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -123,17 +129,48 @@ func newGroupListCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			objects := make([]any, 0, len(routes))
-			rows := [][]any{{"GROUP", "ID", "LEADER", "REPLICAS"}}
-			for _, route := range routes {
-				objects = append(objects, convertRoute(route))
-				rows = append(rows, []any{route.GetGroup(), route.GetGroupId(), cmp.Or(route.GetLeader(), "-"), strings.Join(route.GetReplicas(), ",")})
-			}
-			return s.printTable(map[string]any{"groups": objects}, rows)
+			return printRoutes(s, routes)
 		}),
 	}
 	command.Flags().StringVar(&prefix, "prefix", "", "list only the groups whose name starts with this")
 	return command
+}
+
+// printRoutes prints what printTable would, in a fraction of its time and memory: a cluster may have a million groups.
+func printRoutes(s *session, routes []*api.Route) error {
+	output := bufio.NewWriterSize(s.command.OutOrStdout(), 64<<10)
+	if s.json {
+		chunks := slices.Collect(slices.Chunk(routes, 1000))
+		encoded := make([][]byte, len(chunks))
+		var encodings errgroup.Group
+		encodings.SetLimit(runtime.GOMAXPROCS(0))
+		for index, chunk := range chunks {
+			encodings.Go(func() error {
+				var objects []any
+				for _, route := range chunk {
+					objects = append(objects, convertRoute(route))
+				}
+				array, err := json.Marshal(objects)
+				encoded[index] = bytes.Trim(array, "[]")
+				return err
+			})
+		}
+		if err := encodings.Wait(); err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "{\"groups\":[%s]}\n", bytes.Join(encoded, []byte(",")))
+		return output.Flush()
+	}
+	nameWidth, leaderWidth, maxID := len("GROUP"), len("LEADER"), uint64(10)
+	for _, route := range routes {
+		nameWidth, leaderWidth, maxID = max(nameWidth, len(route.Group)), max(leaderWidth, len(route.Leader)), max(maxID, route.GroupId)
+	}
+	format := fmt.Sprintf("%%-%ds  %%-%dv  %%-%ds  %%s", nameWidth, len(fmt.Sprint(maxID)), leaderWidth)
+	fmt.Fprintf(output, format+"\n", "GROUP", "ID", "LEADER", "REPLICAS")
+	for _, route := range routes {
+		fmt.Fprintln(output, escapeText(fmt.Sprintf(format, route.Group, route.GroupId, cmp.Or(route.Leader, "-"), strings.Join(route.Replicas, ","))))
+	}
+	return output.Flush()
 }
 
 // groupCall is a request that returns the group's status.

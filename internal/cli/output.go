@@ -50,6 +50,9 @@ func formatSize(sizeBytes uint64) string { return humanize.IBytes(sizeBytes) }
 // escapeText replaces invalid UTF-8 and every character that is not graphic
 // with its Go escape sequence, so that text cannot control a terminal.
 func escapeText(text string) string {
+	if !strings.ContainsFunc(text, func(character rune) bool { return character < ' ' || character > '~' }) {
+		return text
+	}
 	var escaped strings.Builder
 	for len(text) > 0 {
 		character, width := utf8.DecodeRuneInString(text)

@@ -29,7 +29,11 @@ func (s *Service) listLocalGroups(ctx context.Context, request *api.ListGroupsRe
 	_ = s.catalogGate.run(ctx, true, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		page = s.buildPage(request, s.catalog.BuildRoute)
+		names, nextPage := s.catalog.ListNames(request.Prefix, request.After, groupsPerPage)
+		page = &api.Routes{NextPage: nextPage}
+		for _, name := range names {
+			page.Routes = append(page.Routes, s.catalog.BuildRoute(s.catalog.FindGroup(name).Config))
+		}
 	})
 	return page
 }

@@ -98,8 +98,8 @@ func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.V
 	var prefixError error
 	l.inspect(func(c *control.Controller) {
 		run.PriorRunCount, prefixError = c.GetVerificationRunCount(), l.service.catalog.CheckPrefix(request.Prefix)
-		groups, _ := l.service.catalog.ListGroups(request.Prefix, "", 1)
-		hasGroup = hasGroup || len(groups) > 0
+		names, _ := l.service.catalog.ListNames(request.Prefix, "", 1)
+		hasGroup = hasGroup || len(names) > 0
 	})
 	if prefixError != nil {
 		return nil, prefixError

@@ -16,7 +16,7 @@ import (
 // Defaults for the zero values of Config.
 const (
 	DefaultListen           = "127.0.0.1:7400"
-	DefaultMaxConnections   = 4096
+	DefaultMaxConnections   = 16384
 	DefaultMaxUploads       = 512
 	DefaultMaxSubscriptions = 262144
 )

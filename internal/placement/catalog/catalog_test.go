@@ -55,12 +55,9 @@ func TestCatalogMatchesModel(t *testing.T) {
 					}
 				}
 				for after, hasMore := "", true; hasMore; {
-					var page []*metapb.Group
-					page, hasMore = catalog.ListGroups(prefix, after, 2)
-					for _, group := range page {
-						after = group.Config.Name
-						listed = append(listed, after)
-					}
+					var page []string
+					page, after = catalog.ListNames(prefix, after, 2)
+					listed, hasMore = append(listed, page...), after != ""
 				}
 				require.Equal(t, expected, listed)
 			},

@@ -92,11 +92,7 @@ func (c *Cache) Resolve(ctx context.Context, names []string) (*api.Routes, error
 	if err := c.submit(ctx, lookup); err != nil {
 		return nil, err
 	}
-	response := &api.Routes{Routes: make([]*api.Route, len(names)), CatalogVersion: lookup.catalogVersion}
-	for index, entry := range lookup.entries {
-		response.Routes[index] = BuildLiveRoute(entry, lookup.directory)
-	}
-	return response, nil
+	return &api.Routes{Routes: BuildLiveRoutes(lookup.entries, lookup.directory), CatalogVersion: lookup.catalogVersion}, nil
 }
 
 func (c *Cache) submit(ctx context.Context, next *call) error {

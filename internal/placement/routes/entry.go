@@ -50,16 +50,18 @@ func BuildRoute(entry *metapb.RouteEntry, stores map[uint64]*metapb.Store) *api.
 	return route
 }
 
-// BuildLiveRoute is BuildRoute without a leader that is not live. It returns nil for the entry of a missing name.
-func BuildLiveRoute(entry *metapb.RouteEntry, directory *metapb.RouteDirectory) *api.Route {
-	if entry.GetGroupId() == 0 {
-		return nil
+// BuildLiveRoutes is BuildRoute without the leaders that are not live. The entry of a missing name becomes nil.
+func BuildLiveRoutes(entries []*metapb.RouteEntry, directory *metapb.RouteDirectory) []*api.Route {
+	routes := make([]*api.Route, len(entries))
+	for index, entry := range entries {
+		if entry.GetGroupId() == 0 {
+			continue
+		}
+		if routes[index] = BuildRoute(entry, directory.Stores); !directory.LiveStores[entry.LeaderStoreId] {
+			routes[index].Leader = ""
+		}
 	}
-	route := BuildRoute(entry, directory.Stores)
-	if !directory.LiveStores[entry.LeaderStoreId] {
-		route.Leader = ""
-	}
-	return route
+	return routes
 }
 
 // listStoresAt returns the IDs of the stores with that address.

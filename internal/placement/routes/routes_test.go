@@ -218,7 +218,7 @@ func TestLookupSeesEveryEarlierChange(t *testing.T) {
 		}
 		require.NoError(t, err)
 		for index, name := range names {
-			require.Equal(t, BuildLiveRoute(m.entries[name], m.table.directory), response.Routes[index], "step %d, name %s", step, name)
+			require.Equal(t, BuildLiveRoutes([]*metapb.RouteEntry{m.entries[name]}, m.table.directory)[0], response.Routes[index], "step %d, name %s", step, name)
 		}
 	}
 }
