@@ -2,13 +2,16 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
@@ -70,4 +73,25 @@ func TestWatchdogFiresOnlyWithoutProgress(t *testing.T) {
 		require.Equal(t, time.Second, time.Since(startTime))
 		require.EqualError(t, context.Cause(ctx), "no progress for 1s (--timeout)")
 	})
+}
+
+func TestPrintRoutesEqualsTheGeneralOutput(t *testing.T) {
+	for _, routeCount := range []int{0, 1, 2500} {
+		objects, rows := []any{}, [][]any{{"GROUP", "ID", "LEADER", "REPLICAS"}}
+		var routes []*api.Route
+		for index := range routeCount {
+			route := &api.Route{Group: fmt.Sprint("group", index), GroupId: uint64(index), Replicas: []string{"a:1", "b:2\x1b"}, Leader: strings.Repeat("a", index%9)}
+			routes, objects = append(routes, route), append(objects, convertRoute(route))
+			rows = append(rows, []any{route.Group, route.GroupId, cmp.Or(route.Leader, "-"), strings.Join(route.Replicas, ",")})
+		}
+		for _, isJSON := range []bool{false, true} {
+			var expected, actual bytes.Buffer
+			s := &session{globalOptions: &globalOptions{json: isJSON}, command: &cobra.Command{}}
+			s.command.SetOut(&expected)
+			require.NoError(t, s.printTable(map[string]any{"groups": objects}, rows))
+			s.command.SetOut(&actual)
+			require.NoError(t, printRoutes(s, routes))
+			require.Equal(t, expected.String(), actual.String())
+		}
+	}
 }

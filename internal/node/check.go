@@ -27,20 +27,45 @@ const maxReportedErrors = 100
 
 // CheckReplica recounts a local replica, checks its side files and the store's tables, and hashes its
 // entries from fromIndex through throughIndex for comparison with its peers.
-func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughIndex uint64) (check *pb.ReplicaCheck, err error) {
-	ctx, cancel := n.bindContext(ctx)
-	defer cancel()
-	damagedTables, err := n.checkTables(ctx)
+func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughIndex uint64) (*pb.ReplicaCheck, error) {
+	damagedTables, err := n.checkTables(ctx, true)
 	if err != nil {
 		return nil, err
 	}
+	return n.checkReplica(ctx, nil, damagedTables, groupID, fromIndex, throughIndex)
+}
+
+// CheckFunc is the type of Node.CheckReplica.
+type CheckFunc = func(ctx context.Context, groupID, fromIndex, throughIndex uint64) (*pb.ReplicaCheck, error)
+
+// ScanStore reads the whole main store from the device once. The result is a CheckReplica that reads only side files from the device again.
+func (n *Node) ScanStore(ctx context.Context) (CheckFunc, error) {
+	damagedTables, err := n.checkTables(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
+	var scan *logstore.SegmentScan
+	err = n.reader.readStore(func() error {
+		scan = n.store.ScanSegments(ctx)
+		return ctx.Err()
+	})
+	return func(ctx context.Context, groupID, fromIndex, throughIndex uint64) (*pb.ReplicaCheck, error) {
+		return n.checkReplica(ctx, scan, damagedTables, groupID, fromIndex, throughIndex)
+	}, err
+}
+
+func (n *Node) checkReplica(ctx context.Context, scan *logstore.SegmentScan, damagedTables []string, groupID, fromIndex, throughIndex uint64) (check *pb.ReplicaCheck, err error) {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
 	summary, err := n.GetReplica(ctx, groupID)
 	if err != nil {
 		return nil, err
 	}
 	isChecked := map[sidestore.FileName]bool{}
 	err = n.reader.readStore(func() (err error) {
-		check, err = n.store.Recount(groupID, fromIndex, throughIndex, func(reference sidestore.Reference) (uint64, error) {
+		check, err = n.store.RecountAfter(scan, groupID, fromIndex, throughIndex, func(reference sidestore.Reference) (uint64, error) {
 			isChecked[reference.Name] = true
 			info, err := n.config.FS.Stat(getSidePath(n.directory, reference.Name))
 			if err = errors.Join(err, n.files.Verify(ctx, reference)); err != nil {
@@ -84,9 +109,11 @@ func (n *Node) countUnstoredDamage(check *pb.ReplicaCheck, name sidestore.FileNa
 	check.Errors = append(check.Errors, fmt.Sprintf("group %d: %s: the side file of a pending write is %s", name.GroupID, name, state))
 }
 
-func (n *Node) checkTables(ctx context.Context) (damagedTables []string, err error) {
+func (n *Node) checkTables(ctx context.Context, mayReuse bool) (damagedTables []string, err error) {
+	ctx, cancel := n.bindContext(ctx)
+	defer cancel()
 	err = n.reader.readStore(func() (err error) {
-		damagedTables, err = n.scrubber.checkTables(ctx, true)
+		damagedTables, err = n.scrubber.checkTables(ctx, mayReuse)
 		return err
 	})
 	return damagedTables, err

@@ -75,7 +75,7 @@ func (n *Node) ReadCopy(ctx context.Context, request *pb.CopyRequest) (response 
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
 	if request.GetCheckTables() {
-		damagedTables, err := n.checkTables(ctx)
+		damagedTables, err := n.checkTables(ctx, true)
 		return &pb.CopyResponse{DamagedTableCount: uint64(len(damagedTables))}, err
 	}
 	err = n.reader.readStore(func() (err error) {

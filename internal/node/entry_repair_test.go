@@ -328,3 +328,25 @@ func (n *testNode) editStoredLogs(edit func(logstore.StoredReplica)) {
 		require.NoError(t, store.Commit(stored.Log.TakeWrite()))
 	}
 }
+
+func TestChecksAfterAStoreScanFindDamageAndAgreeWithOthers(t *testing.T) {
+	runDamageTest(t, func(t *testing.T, c *testCluster) {
+		damaged, records := c.createAppliedGroup(3)
+		intact, _ := c.createAppliedGroup(3)
+		n := c.nodes[0]
+		n.damageEntries(records[1])
+		checkReplica, err := n.ScanStore(t.Context())
+		require.NoError(t, err)
+		check, err := checkReplica(t.Context(), damaged.id, 0, 0)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, check.DamagedCount)
+
+		summary := intact.getSummary(n)
+		check, err = checkReplica(t.Context(), intact.id, summary.FirstIndex, summary.AppliedIndex)
+		require.NoError(t, err)
+		expected, err := c.nodes[1].CheckReplica(t.Context(), intact.id, summary.FirstIndex, summary.AppliedIndex)
+		require.NoError(t, err)
+		require.True(t, check.HasLogChecksum && expected.EqualVT(check), "%v differs from %v", check, expected)
+		n.waitForRepairs(1)
+	})
+}

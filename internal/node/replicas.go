@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -89,7 +90,14 @@ func (n *Node) SupersedeDeletions(ctx context.Context, groupID, catalogVersion u
 
 // ListReplicas describes every local replica. The descriptors must not be modified.
 func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
-	summaries, err := listPages(ctx, n.workers, (*replica.Set).AddSummaryPage)
+	return n.ListReplicaRange(ctx, 0, math.MaxUint64)
+}
+
+// ListReplicaRange is ListReplicas for the groups from firstID through lastID.
+func (n *Node) ListReplicaRange(ctx context.Context, firstID, lastID uint64) ([]*pb.ReplicaSummary, error) {
+	summaries, err := listPages(ctx, n.workers, func(set *replica.Set, listing *replica.Listing[*pb.ReplicaSummary]) bool {
+		return set.AddSummaryPage(listing, firstID, lastID)
+	})
 	damagedCounts := n.countDamageByGroup()
 	_ = n.saveDamagedGroups() // Reported damage must outlast a restart. It fails only if the node has stopped.
 	for _, summary := range summaries {

@@ -38,10 +38,14 @@ type healthQuery struct {
 func (l *leader) queryHealth(ctx context.Context, query healthQuery) map[uint64]health.Verdict {
 	verdicts, requiredIndexes := map[uint64]health.Verdict{}, map[uint64]uint64{}
 	addresses, pending := maps.Clone(query.addresses), slices.Clone(query.groupIDs)
+	request := &metapb.ListReplicasRequest{Prefix: query.prefix}
+	if len(pending) > 0 {
+		request.FirstGroupId, request.LastGroupId = slices.Min(pending), slices.Max(pending)
+	}
 	deadline := time.Now().Add(pb.MaxReplicaLag)
 	for delay := minHealthRetryDelay; ; delay = min(2*delay, maxHealthRetryDelay) {
 		isLast := !time.Now().Before(deadline)
-		inventory := l.service.takeInventory(ctx, addresses, &metapb.ListReplicasRequest{Prefix: query.prefix})
+		inventory := l.service.takeInventory(ctx, addresses, request)
 		for storeID := range inventory.failures {
 			delete(addresses, storeID)
 		}
@@ -114,11 +118,11 @@ func (l *leader) findStopRisk(ctx context.Context, storeIDs []uint64) (reason st
 	var isUnknown bool
 	l.inspect(func(c *control.Controller) {
 		reservedIDs, isUnknown = c.ListReservedStores(), slices.ContainsFunc(storeIDs, c.IsLivenessUnknown)
-		for groupID, config := range c.ListConfigs() {
+		for _, config := range c.ListConfigs() {
 			if !slices.ContainsFunc(config.Members, func(member *pb.Member) bool { return slices.Contains(storeIDs, member.StoreId) }) {
 				continue
 			}
-			query.groupIDs = append(query.groupIDs, groupID)
+			query.groupIDs = append(query.groupIDs, config.GroupId)
 			for _, member := range config.Members {
 				query.addresses[member.StoreId] = c.GetAddress(member.StoreId)
 			}

@@ -1,8 +1,10 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -28,12 +30,12 @@ type inventory struct {
 
 func (i inventory) isStoreFull(storeID uint64) bool { return i.isFull[storeID] }
 
-// listOwnReplicas returns this node's replica of the group, or all its replicas if groupID is 0.
-func (s *Service) listOwnReplicas(ctx context.Context, groupID uint64) ([]*pb.ReplicaSummary, error) {
-	if groupID == 0 {
-		return s.node.ListReplicas(ctx)
+// listOwnReplicas returns this node's replicas with the group IDs that request selects.
+func (s *Service) listOwnReplicas(ctx context.Context, request *metapb.ListReplicasRequest) ([]*pb.ReplicaSummary, error) {
+	if request.GroupId == 0 {
+		return s.node.ListReplicaRange(ctx, request.FirstGroupId, cmp.Or(request.LastGroupId, math.MaxUint64))
 	}
-	replica, err := s.node.GetReplica(ctx, groupID)
+	replica, err := s.node.GetReplica(ctx, request.GroupId)
 	if api.GetCode(err) == api.Code_CODE_REPLICA_NOT_FOUND {
 		return nil, nil
 	}

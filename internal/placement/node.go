@@ -12,6 +12,9 @@ import (
 	"github.com/milvale/sidelog/internal/security"
 )
 
+// checkFunc is the type of Node.CheckReplica.
+type checkFunc = func(ctx context.Context, groupID, fromIndex, throughIndex uint64) (*pb.ReplicaCheck, error)
+
 // Node is the part of *node.Node that placement uses.
 type Node interface {
 	overview.Source
@@ -61,8 +64,10 @@ type Node interface {
 	ReadCopy(ctx context.Context, request *pb.CopyRequest) (*pb.CopyResponse, error)
 	SetSuccessorFinder(find func(ctx context.Context, storeIDs []uint64) []logmerge.Source)
 	ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error)
+	ListReplicaRange(ctx context.Context, firstID, lastID uint64) ([]*pb.ReplicaSummary, error)
 	GetReplica(ctx context.Context, groupID uint64) (*pb.ReplicaSummary, error)
 	CheckReplica(ctx context.Context, groupID, fromIndex, throughIndex uint64) (*pb.ReplicaCheck, error)
+	ScanStore(ctx context.Context) (checkFunc, error)
 	FindOrphans() ([]string, error)
 
 	Append(request *api.AppendRequest, done func(*api.AppendResponse))

@@ -87,6 +87,7 @@ type Service struct {
 	// lastVerification holds the counts of the verifications that a meta leader has last sent.
 	lastVerification   atomic.Pointer[api.VerificationStatus]
 	overview           overviewState
+	storeScans         cache[checkFunc]
 	formerGroups       formerGroupState
 	incompatibilityLog sync.Once
 	routes             *routes.Cache

@@ -1,12 +1,12 @@
 package placement
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 	"unicode/utf8"
@@ -28,6 +28,9 @@ const (
 	maxVerifyRetryDelay = 1600 * time.Millisecond
 	rangesPerCall       = 256
 	maxVerifyErrors     = 100
+	// The groups are checked in batches, because the meta leader holds the summaries and results of all replicas in one.
+	minBatchGroupCount = 2000
+	maxBatchCount      = 20
 )
 
 // Verify checks every replica and compares it with its peers. The meta group is
@@ -51,13 +54,16 @@ type verification struct {
 	// isRequired marks the stores that are neither decommissioned nor lost, and so must answer.
 	isRequired    map[uint64]bool
 	storeFailures map[uint64]error
-	// pending holds the groups without a verdict.
+	startTime     time.Time
+	// readsWholeStores is set if so many groups are selected that one sequential read of each store is cheaper than one per replica.
+	readsWholeStores bool
+	// pending holds the groups of the current batch without a verdict.
 	pending  map[uint64]*groupCheck
 	response *api.VerifyResponse
 	// checkedIDs holds the groups with a verdict, and failures the errors by group ID.
 	checkedIDs map[uint64]bool
 	failures   map[uint64]*metapb.VerificationFailure
-	// configIndexes holds the index of the latest configuration in which each group was checked.
+	// configIndexes holds the index of the latest configuration in which each group of the batch was checked.
 	configIndexes map[uint64]uint64
 }
 
@@ -69,7 +75,7 @@ const nodeSubject = 0
 
 func newVerification(l *leader, prefix string) *verification {
 	return &verification{
-		leader: l, prefix: prefix, response: &api.VerifyResponse{},
+		leader: l, prefix: prefix, startTime: time.Now(), response: &api.VerifyResponse{},
 		addresses: map[uint64]string{}, storeFailures: map[uint64]error{},
 		checkedIDs: map[uint64]bool{}, failures: map[uint64]*metapb.VerificationFailure{}, configIndexes: map[uint64]uint64{},
 	}
@@ -94,32 +100,37 @@ func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.V
 	}
 	v := newVerification(l, request.Prefix)
 	run := control.VerificationRun{Prefix: request.Prefix, Result: v.response, CheckedIDs: v.checkedIDs}
-	hasGroup := strings.HasPrefix(catalog.MetaGroupName, request.Prefix)
+	var configs []*pb.Descriptor
 	var prefixError error
-	l.inspect(func(c *control.Controller) {
+	err := l.inspectForClient(ctx, func(c *control.Controller) {
 		run.PriorRunCount, prefixError = c.GetVerificationRunCount(), l.service.catalog.CheckPrefix(request.Prefix)
-		names, _ := l.service.catalog.ListNames(request.Prefix, "", 1)
-		hasGroup = hasGroup || len(names) > 0
+		configs = c.ListConfigs()
 	})
-	if prefixError != nil {
-		return nil, prefixError
-	} else if !hasGroup {
+	var groupIDs []uint64
+	for _, config := range configs {
+		if pb.HasNamePrefix(config.Name, request.Prefix) {
+			groupIDs = append(groupIDs, config.GroupId)
+		}
+	}
+	if err := cmp.Or(err, prefixError); err != nil {
+		return nil, err
+	} else if len(groupIDs) == 0 {
 		return nil, api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "no group name has the prefix %.200q, so nothing was verified", request.Prefix)
 	}
-	for delay := minVerifyRetryDelay; ; delay = min(2*delay, maxVerifyRetryDelay) {
-		v.listReplicas(ctx)
-		v.checkReplicas(ctx)
-		for _, groupID := range slices.Sorted(maps.Keys(v.pending)) {
-			if check := v.pending[groupID]; (check.attemptCount >= verifyAttempts && !check.isOutdated) || !v.isInconclusive(check) {
-				v.recordGroup(groupID, check)
-				delete(v.pending, groupID)
-			}
+	v.readsWholeStores = len(groupIDs) > max(rangesPerCall, len(configs)/2)
+	slices.Sort(groupIDs)
+	// The batches' ranges cover all IDs, because a replica may exist that should not.
+	var firstID uint64
+	for batch := range slices.Chunk(groupIDs, max(minBatchGroupCount, len(groupIDs)/maxBatchCount+1)) {
+		lastID := batch[len(batch)-1]
+		if lastID == groupIDs[len(groupIDs)-1] {
+			lastID = math.MaxUint64
 		}
-		if len(v.pending) == 0 || !wakeup.Sleep(ctx, delay) {
+		if v.verifyBatch(ctx, batch, &metapb.ListReplicasRequest{Prefix: v.prefix, FirstGroupId: firstID, LastGroupId: lastID}); ctx.Err() != nil {
 			break
 		}
+		firstID = lastID + 1
 	}
-	v.checkHealth(ctx)
 	v.findOrphans(ctx)
 	v.recordStoreErrors()
 	if ctx.Err() != nil {
@@ -132,6 +143,28 @@ func (l *leader) verify(ctx context.Context, request *api.VerifyRequest) (*api.V
 		c.RecordVerification(run)
 		return nil
 	})
+}
+
+// verifyBatch checks groupIDs, and any other group that has a replica which selection selects.
+func (v *verification) verifyBatch(ctx context.Context, groupIDs []uint64, selection *metapb.ListReplicasRequest) {
+	var checkedIDs []uint64
+	v.pending, v.configIndexes = nil, map[uint64]uint64{}
+	for delay := minVerifyRetryDelay; ; delay = min(2*delay, maxVerifyRetryDelay) {
+		v.listReplicas(ctx, groupIDs, selection)
+		v.checkReplicas(ctx)
+		for _, groupID := range slices.Sorted(maps.Keys(v.pending)) {
+			if check := v.pending[groupID]; (check.attemptCount >= verifyAttempts && !check.isOutdated) || !v.isInconclusive(check) {
+				v.recordGroup(groupID, check)
+				delete(v.pending, groupID)
+				checkedIDs = append(checkedIDs, groupID)
+			}
+		}
+		if groupIDs = slices.Collect(maps.Keys(v.pending)); len(groupIDs) == 0 || !wakeup.Sleep(ctx, delay) {
+			break
+		}
+	}
+	slices.Sort(checkedIDs)
+	v.checkHealth(ctx, checkedIDs)
 }
 
 // refreshStores precedes every step, because nodes join and leave during a verification. It needs the lock.
@@ -147,8 +180,8 @@ func (v *verification) refreshStores(c *control.Controller) {
 
 // checkHealth fails the groups whose replicas agree in what they hold, but that are not healthy (I12).
 // It asks again for a group that was reconfigured, since a new voter may be on a store that it has not asked.
-func (v *verification) checkHealth(ctx context.Context) {
-	groupIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(v.checkedIDs)), func(groupID uint64) bool { return v.failures[groupID] != nil })
+func (v *verification) checkHealth(ctx context.Context, groupIDs []uint64) {
+	groupIDs = slices.DeleteFunc(groupIDs, func(groupID uint64) bool { return v.failures[groupID] != nil })
 	for len(groupIDs) > 0 && ctx.Err() == nil {
 		v.inspect(v.refreshStores)
 		verdicts := v.queryHealth(ctx, healthQuery{groupIDs: groupIDs, addresses: v.reachable, prefix: v.prefix, isFinal: health.Verdict.IsHealthy})
@@ -167,22 +200,26 @@ func (v *verification) checkHealth(ctx context.Context) {
 	}
 }
 
-// listReplicas starts an attempt on each pending group, or at first on all groups.
-func (v *verification) listReplicas(ctx context.Context) {
+// listReplicas starts an attempt on groupIDs, and at first also on every other group that the stores list.
+func (v *verification) listReplicas(ctx context.Context, groupIDs []uint64, selection *metapb.ListReplicasRequest) {
 	v.inspect(v.refreshStores)
-	inventory := v.service.takeInventory(ctx, v.reachable, &metapb.ListReplicasRequest{Prefix: v.prefix})
+	inventory := v.service.takeInventory(ctx, v.reachable, selection)
 	v.recordFailures(inventory.failures)
+	if v.pending == nil {
+		groupIDs = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(groupIDs), maps.Keys(inventory.replicas)))))
+		// A node of an earlier release ignores the range.
+		groupIDs = slices.DeleteFunc(groupIDs, func(groupID uint64) bool { return groupID < selection.FirstGroupId || groupID > selection.LastGroupId })
+	}
 	// The configurations are read second, so every listed group is in them unless it was deleted.
-	var configs map[uint64]*pb.Descriptor
+	configs := map[uint64]*pb.Descriptor{}
 	v.inspect(func(c *control.Controller) {
-		configs = c.ListConfigs()
+		for _, groupID := range groupIDs {
+			if config := c.GetConfig(groupID); config != nil && pb.HasNamePrefix(config.Name, v.prefix) {
+				configs[groupID] = config
+			}
+		}
 		v.refreshStores(c)
 	})
-	maps.DeleteFunc(configs, func(_ uint64, config *pb.Descriptor) bool { return !pb.HasNamePrefix(config.Name, v.prefix) })
-	groupIDs := slices.Collect(maps.Keys(v.pending))
-	if v.pending == nil {
-		groupIDs = slices.AppendSeq(slices.Collect(maps.Keys(configs)), maps.Keys(inventory.replicas))
-	}
 	previousChecks := v.pending
 	v.pending = map[uint64]*groupCheck{}
 	for _, groupID := range groupIDs {
@@ -238,7 +275,11 @@ func (v *verification) checkReplicas(ctx context.Context) {
 	var mu sync.Mutex
 	_, failures := callStores(v.service, v.reachable, func(peer metapb.PeerClient, recipient *metapb.Recipient) (any, error) {
 		for chunk := range slices.Chunk(ranges[recipient.StoreId], rangesPerCall) {
-			response, err := peer.CheckReplicas(ctx, &metapb.CheckReplicasRequest{Recipient: recipient, Ranges: chunk})
+			request := &metapb.CheckReplicasRequest{Recipient: recipient, Ranges: chunk}
+			if v.readsWholeStores {
+				request.MaxScanAgeUs = uint64(time.Since(v.startTime).Microseconds())
+			}
+			response, err := peer.CheckReplicas(ctx, request)
 			if err != nil {
 				return nil, err
 			}

@@ -84,12 +84,14 @@ func (s *Set) TransferLeadershipPage(listing *Listing[uint64]) (isComplete bool)
 	})
 }
 
-// AddSummaryPage lists every replica. The summaries share their descriptors with the replicas, so they must not be modified.
-func (s *Set) AddSummaryPage(listing *Listing[*pb.ReplicaSummary]) (isComplete bool) {
-	values, count := make([]pb.ReplicaSummary, min(len(s.ordered), scanPageCount)), 0
+// AddSummaryPage lists the replicas of the groups from firstID through lastID.
+// The summaries share their descriptors with the replicas, so they must not be modified.
+func (s *Set) AddSummaryPage(listing *Listing[*pb.ReplicaSummary], firstID, lastID uint64) (isComplete bool) {
 	return listing.addPage(s, func(r *replica) (*pb.ReplicaSummary, bool) {
-		count++
-		return r.summarize(&values[count-1]), true
+		if groupID := r.log.GroupID(); groupID < firstID || groupID > lastID {
+			return nil, false
+		}
+		return r.summarize(&pb.ReplicaSummary{}), true
 	})
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,7 +14,7 @@ func TestListingHasEachRemainingReplicaOnceDespiteRemovals(t *testing.T) {
 	set := startBenchmarkHosts(t, 3*scanPageCount)[0].set
 	var listing Listing[*pb.ReplicaSummary]
 	pageCount := 1
-	for ; !set.AddSummaryPage(&listing); pageCount++ {
+	for ; !set.AddSummaryPage(&listing, 0, math.MaxUint64); pageCount++ {
 		for position := range 10 {
 			r := set.ordered[position]
 			set.Remove(r.log.GroupID(), r.id, func() {})

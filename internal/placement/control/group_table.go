@@ -39,10 +39,10 @@ func (t *groupTable) GetConfig(groupID uint64) *pb.Descriptor {
 }
 
 // ListConfigs returns the newest known configuration of every group, the meta group included.
-func (t *groupTable) ListConfigs() map[uint64]*pb.Descriptor {
-	configs := make(map[uint64]*pb.Descriptor, len(t.groups))
-	for groupID, g := range t.groups {
-		configs[groupID] = g.config
+func (t *groupTable) ListConfigs() []*pb.Descriptor {
+	configs := make([]*pb.Descriptor, 0, len(t.groups))
+	for _, g := range t.groups {
+		configs = append(configs, g.config)
 	}
 	return configs
 }

@@ -2525,7 +2525,10 @@ type ListReplicasRequest struct {
 	// Permits omitting the undamaged replicas that follow a leader.
 	OmitFollowers bool `protobuf:"varint,3,opt,name=omit_followers,json=omitFollowers,proto3" json:"omit_followers,omitempty"`
 	// If nonzero, permits omitting all other groups.
-	GroupId       uint64 `protobuf:"varint,4,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	GroupId uint64 `protobuf:"varint,4,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// If last_group_id is nonzero, permits omitting the groups outside this inclusive range.
+	FirstGroupId  uint64 `protobuf:"varint,60,opt,name=first_group_id,json=firstGroupId,proto3" json:"first_group_id,omitempty"`
+	LastGroupId   uint64 `protobuf:"varint,61,opt,name=last_group_id,json=lastGroupId,proto3" json:"last_group_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2584,6 +2587,20 @@ func (x *ListReplicasRequest) GetOmitFollowers() bool {
 func (x *ListReplicasRequest) GetGroupId() uint64 {
 	if x != nil {
 		return x.GroupId
+	}
+	return 0
+}
+
+func (x *ListReplicasRequest) GetFirstGroupId() uint64 {
+	if x != nil {
+		return x.FirstGroupId
+	}
+	return 0
+}
+
+func (x *ListReplicasRequest) GetLastGroupId() uint64 {
+	if x != nil {
+		return x.LastGroupId
 	}
 	return 0
 }
@@ -2868,9 +2885,11 @@ func (x *IndexRange) GetThroughIndex() uint64 {
 }
 
 type CheckReplicasRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	Ranges        []*IndexRange          `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
+	Ranges    []*IndexRange          `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// If nonzero, the checks may rely on one sequential read of the store that began at most this long ago.
+	MaxScanAgeUs  uint64 `protobuf:"varint,60,opt,name=max_scan_age_us,json=maxScanAgeUs,proto3" json:"max_scan_age_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2917,6 +2936,13 @@ func (x *CheckReplicasRequest) GetRanges() []*IndexRange {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *CheckReplicasRequest) GetMaxScanAgeUs() uint64 {
+	if x != nil {
+		return x.MaxScanAgeUs
+	}
+	return 0
 }
 
 type CheckResult struct {
@@ -3937,12 +3963,14 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x15ResolveLocallyRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\tR\x06groups\"\xaa\x01\n" +
+	"\x06groups\x18\x02 \x03(\tR\x06groups\"\xf4\x01\n" +
 	"\x13ListReplicasRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12%\n" +
 	"\x0eomit_followers\x18\x03 \x01(\bR\romitFollowers\x12\x19\n" +
-	"\bgroup_id\x18\x04 \x01(\x04R\agroupId\"e\n" +
+	"\bgroup_id\x18\x04 \x01(\x04R\agroupId\x12$\n" +
+	"\x0efirst_group_id\x18< \x01(\x04R\ffirstGroupId\x12\"\n" +
+	"\rlast_group_id\x18= \x01(\x04R\vlastGroupId\"e\n" +
 	"\rSurveyRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\"\xa3\x01\n" +
@@ -3963,10 +3991,11 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1d\n" +
 	"\n" +
 	"from_index\x18\x02 \x01(\x04R\tfromIndex\x12#\n" +
-	"\rthrough_index\x18\x03 \x01(\x04R\fthroughIndex\"\x87\x01\n" +
+	"\rthrough_index\x18\x03 \x01(\x04R\fthroughIndex\"\xae\x01\n" +
 	"\x14CheckReplicasRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x124\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x1c.sidelog.internal.IndexRangeR\x06ranges\"l\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x1c.sidelog.internal.IndexRangeR\x06ranges\x12%\n" +
+	"\x0fmax_scan_age_us\x18< \x01(\x04R\fmaxScanAgeUs\"l\n" +
 	"\vCheckResult\x12'\n" +
 	"\x05error\x18\x01 \x01(\v2\x11.sidelog.v1.ErrorR\x05error\x124\n" +
 	"\x05check\x18\x02 \x01(\v2\x1e.sidelog.internal.ReplicaCheckR\x05check\"P\n" +

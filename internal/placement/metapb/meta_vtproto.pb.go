@@ -938,6 +938,8 @@ func (m *ListReplicasRequest) CloneVT() *ListReplicasRequest {
 	r.Prefix = m.Prefix
 	r.OmitFollowers = m.OmitFollowers
 	r.GroupId = m.GroupId
+	r.FirstGroupId = m.FirstGroupId
+	r.LastGroupId = m.LastGroupId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1071,6 +1073,7 @@ func (m *CheckReplicasRequest) CloneVT() *CheckReplicasRequest {
 	}
 	r := new(CheckReplicasRequest)
 	r.Recipient = m.Recipient.CloneVT()
+	r.MaxScanAgeUs = m.MaxScanAgeUs
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*IndexRange, len(rhs))
 		for k, v := range rhs {
@@ -2852,6 +2855,12 @@ func (this *ListReplicasRequest) EqualVT(that *ListReplicasRequest) bool {
 	if this.GroupId != that.GroupId {
 		return false
 	}
+	if this.FirstGroupId != that.FirstGroupId {
+		return false
+	}
+	if this.LastGroupId != that.LastGroupId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3029,6 +3038,9 @@ func (this *CheckReplicasRequest) EqualVT(that *CheckReplicasRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.MaxScanAgeUs != that.MaxScanAgeUs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6006,6 +6018,20 @@ func (m *ListReplicasRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastGroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastGroupId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.FirstGroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstGroupId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.GroupId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupId))
 		i--
@@ -6365,6 +6391,13 @@ func (m *CheckReplicasRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxScanAgeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxScanAgeUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.Ranges) > 0 {
 		for iNdEx := len(m.Ranges) - 1; iNdEx >= 0; iNdEx-- {
@@ -8193,6 +8226,12 @@ func (m *ListReplicasRequest) SizeVT() (n int) {
 	if m.GroupId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupId))
 	}
+	if m.FirstGroupId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstGroupId))
+	}
+	if m.LastGroupId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastGroupId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8325,6 +8364,9 @@ func (m *CheckReplicasRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MaxScanAgeUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxScanAgeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15435,6 +15477,44 @@ func (m *ListReplicasRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstGroupId", wireType)
+			}
+			m.FirstGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastGroupId", wireType)
+			}
+			m.LastGroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastGroupId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16176,6 +16256,25 @@ func (m *CheckReplicasRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxScanAgeUs", wireType)
+			}
+			m.MaxScanAgeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxScanAgeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/internal/pb"
 )
 
 // cachedFS reads the files of its embedded FS, which stands for the page cache, and those of device with O_DIRECT.
@@ -72,5 +74,26 @@ func TestRecountFindsDamageBelowThePageCache(t *testing.T) {
 			}
 			require.EqualValues(t, 1, countDamage())
 		})
+	}
+}
+
+func TestRecountAfterAScanReadsOnlySuspectGroupsFromTheDevice(t *testing.T) {
+	t.Parallel()
+	n := newTestNode(t, vfs.NewMem(), 1)
+	n.runScript("open\ncreate g2\nappend g2 index=2 term=2 100 101 102\ncommit")
+	entry := readFirstEntry(t, n.store, 2)
+	require.NoError(t, n.store.db.Flush())
+	n.close()
+	cache, err := n.fs.CrashImage(1)
+	require.NoError(t, err)
+	n.damageEntries(entry)
+	store, err := Open(Config{FS: cachedFS{cache, n.fs}, Directory: dataDirectory, MustExist: true, ReadOnly: true, Logger: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	defer store.Close()
+	for suspectID, expectedCount := range map[uint64]uint64{2: 1, 3: 0} {
+		scan := &SegmentScan{suspects: map[uint64][]*pb.EntryRange{suspectID: {{First: 2, Last: 2}}}}
+		check, err := store.RecountAfter(scan, 2, 0, 0, nil)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, check.DamagedCount)
 	}
 }
