@@ -12,7 +12,6 @@ func TestBackloggedCallbacksRunOnceOnBoundedGoroutines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const messageCount = 2 * backlogCallCount / minDispatchedCount
 		budget, group := newBudget(DefaultMaxBufferedBytes), &usage{}
-		group.initialize()
 		for range messageCount * minDispatchedCount {
 			require.True(t, budget.acquire(t.Context(), nil, group, 1))
 		}
