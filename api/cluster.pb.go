@@ -3233,7 +3233,7 @@ var File_api_cluster_proto protoreflect.FileDescriptor
 const file_api_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x11api/cluster.proto\x12\n" +
-	"sidelog.v1\x1a\x0fapi/error.proto\x1a\rapi/log.proto\x1a\x12api/overview.proto\"\r\n" +
+	"sidelog.v1\x1a\x0fapi/error.proto\x1a\rapi/job.proto\x1a\rapi/log.proto\x1a\x12api/overview.proto\"\r\n" +
 	"\vInitRequest\"G\n" +
 	"\fInitResponse\x12\x1d\n" +
 	"\n" +
@@ -3510,7 +3510,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x1e\n" +
 	"\x1aNODE_STATE_DECOMMISSIONING\x10\x02\x12\x1d\n" +
 	"\x19NODE_STATE_DECOMMISSIONED\x10\x03\x12\x13\n" +
-	"\x0fNODE_STATE_LOST\x10\x042\xed\r\n" +
+	"\x0fNODE_STATE_LOST\x10\x042\xe9\x0e\n" +
 	"\aCluster\x129\n" +
 	"\x04Init\x12\x17.sidelog.v1.InitRequest\x1a\x18.sidelog.v1.InitResponse\x12C\n" +
 	"\fCreateGroups\x12\x1f.sidelog.v1.CreateGroupsRequest\x1a\x12.sidelog.v1.Routes\x12N\n" +
@@ -3534,7 +3534,9 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x0eSetMaintenance\x12!.sidelog.v1.SetMaintenanceRequest\x1a\".sidelog.v1.SetMaintenanceResponse\x12?\n" +
 	"\x06Verify\x12\x19.sidelog.v1.VerifyRequest\x1a\x1a.sidelog.v1.VerifyResponse\x12Q\n" +
 	"\fRecoverGroup\x12\x1f.sidelog.v1.RecoverGroupRequest\x1a .sidelog.v1.RecoverGroupResponse\x12N\n" +
-	"\vRecoverMeta\x12\x1e.sidelog.v1.RecoverMetaRequest\x1a\x1f.sidelog.v1.RecoverMetaResponse\x12T\n" +
+	"\vRecoverMeta\x12\x1e.sidelog.v1.RecoverMetaRequest\x1a\x1f.sidelog.v1.RecoverMetaResponse\x129\n" +
+	"\bListJobs\x12\x1b.sidelog.v1.ListJobsRequest\x1a\x10.sidelog.v1.Jobs\x12?\n" +
+	"\x06SetJob\x12\x19.sidelog.v1.SetJobRequest\x1a\x1a.sidelog.v1.SetJobResponse\x12T\n" +
 	"\x11RevokeCertificate\x12\x1e.sidelog.v1.RevokedCertificate\x1a\x1f.sidelog.v1.RevokedCertificates\x12f\n" +
 	"\x17ListRevokedCertificates\x12*.sidelog.v1.ListRevokedCertificatesRequest\x1a\x1f.sidelog.v1.RevokedCertificatesB Z\x1egithub.com/milvale/sidelog/apib\x06proto3"
 
@@ -3599,7 +3601,11 @@ var file_api_cluster_proto_goTypes = []any{
 	(Placement)(0),                         // 43: sidelog.v1.Placement
 	(*Retention)(nil),                      // 44: sidelog.v1.Retention
 	(*Overview)(nil),                       // 45: sidelog.v1.Overview
-	(*GroupOverview)(nil),                  // 46: sidelog.v1.GroupOverview
+	(*ListJobsRequest)(nil),                // 46: sidelog.v1.ListJobsRequest
+	(*SetJobRequest)(nil),                  // 47: sidelog.v1.SetJobRequest
+	(*GroupOverview)(nil),                  // 48: sidelog.v1.GroupOverview
+	(*Jobs)(nil),                           // 49: sidelog.v1.Jobs
+	(*SetJobResponse)(nil),                 // 50: sidelog.v1.SetJobResponse
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	42, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
@@ -3644,33 +3650,37 @@ var file_api_cluster_proto_depIdxs = []int32{
 	32, // 39: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
 	34, // 40: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
 	37, // 41: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
-	39, // 42: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
-	41, // 43: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
-	2,  // 44: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 45: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 46: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 47: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 48: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	11, // 49: sidelog.v1.Cluster.WatchRoutes:output_type -> sidelog.v1.RouteChanges
-	3,  // 50: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	3,  // 51: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
-	3,  // 52: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
-	44, // 53: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	20, // 54: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	20, // 55: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
-	46, // 56: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
-	24, // 57: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	24, // 58: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	29, // 59: sidelog.v1.Cluster.OmitLostNode:output_type -> sidelog.v1.OmitLostNodeResponse
-	31, // 60: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	27, // 61: sidelog.v1.Cluster.SetMaintenance:output_type -> sidelog.v1.SetMaintenanceResponse
-	33, // 62: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	35, // 63: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
-	38, // 64: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
-	40, // 65: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
-	40, // 66: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
-	44, // [44:67] is the sub-list for method output_type
-	21, // [21:44] is the sub-list for method input_type
+	46, // 42: sidelog.v1.Cluster.ListJobs:input_type -> sidelog.v1.ListJobsRequest
+	47, // 43: sidelog.v1.Cluster.SetJob:input_type -> sidelog.v1.SetJobRequest
+	39, // 44: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
+	41, // 45: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
+	2,  // 46: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 47: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 48: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 49: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 50: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	11, // 51: sidelog.v1.Cluster.WatchRoutes:output_type -> sidelog.v1.RouteChanges
+	3,  // 52: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	3,  // 53: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
+	3,  // 54: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
+	44, // 55: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	20, // 56: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	20, // 57: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
+	48, // 58: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
+	24, // 59: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	24, // 60: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	29, // 61: sidelog.v1.Cluster.OmitLostNode:output_type -> sidelog.v1.OmitLostNodeResponse
+	31, // 62: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	27, // 63: sidelog.v1.Cluster.SetMaintenance:output_type -> sidelog.v1.SetMaintenanceResponse
+	33, // 64: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	35, // 65: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	38, // 66: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	49, // 67: sidelog.v1.Cluster.ListJobs:output_type -> sidelog.v1.Jobs
+	50, // 68: sidelog.v1.Cluster.SetJob:output_type -> sidelog.v1.SetJobResponse
+	40, // 69: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
+	40, // 70: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
+	46, // [46:71] is the sub-list for method output_type
+	21, // [21:46] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name
@@ -3682,6 +3692,7 @@ func file_api_cluster_proto_init() {
 		return
 	}
 	file_api_error_proto_init()
+	file_api_job_proto_init()
 	file_api_log_proto_init()
 	file_api_overview_proto_init()
 	file_api_cluster_proto_msgTypes[23].OneofWrappers = []any{}

@@ -40,6 +40,8 @@ const (
 	Cluster_Verify_FullMethodName                  = "/sidelog.v1.Cluster/Verify"
 	Cluster_RecoverGroup_FullMethodName            = "/sidelog.v1.Cluster/RecoverGroup"
 	Cluster_RecoverMeta_FullMethodName             = "/sidelog.v1.Cluster/RecoverMeta"
+	Cluster_ListJobs_FullMethodName                = "/sidelog.v1.Cluster/ListJobs"
+	Cluster_SetJob_FullMethodName                  = "/sidelog.v1.Cluster/SetJob"
 	Cluster_RevokeCertificate_FullMethodName       = "/sidelog.v1.Cluster/RevokeCertificate"
 	Cluster_ListRevokedCertificates_FullMethodName = "/sidelog.v1.Cluster/ListRevokedCertificates"
 )
@@ -97,6 +99,11 @@ type ClusterClient interface {
 	// RecoverMeta replaces a meta group that has lost its majority with one that
 	// is rebuilt from the nodes. It fails with CODE_CONFLICT if a majority is reachable.
 	RecoverMeta(ctx context.Context, in *RecoverMetaRequest, opts ...grpc.CallOption) (*RecoverMetaResponse, error)
+	// ListJobs asks every node about the import jobs. It needs no quorum.
+	ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (*Jobs, error)
+	// SetJob returns once the leader of every group enforces the settings, and has answered the appends of a stopped job that it
+	// had accepted. If that is not certain after 20 s, it fails with CODE_CONFLICT; the settings are stored. It needs cluster version 5.
+	SetJob(ctx context.Context, in *SetJobRequest, opts ...grpc.CallOption) (*SetJobResponse, error)
 	// RevokeCertificate makes every node refuse a certificate for good. It returns
 	// the whole list once every live node enforces it.
 	RevokeCertificate(ctx context.Context, in *RevokedCertificate, opts ...grpc.CallOption) (*RevokedCertificates, error)
@@ -330,6 +337,26 @@ func (c *clusterClient) RecoverMeta(ctx context.Context, in *RecoverMetaRequest,
 	return out, nil
 }
 
+func (c *clusterClient) ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (*Jobs, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Jobs)
+	err := c.cc.Invoke(ctx, Cluster_ListJobs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) SetJob(ctx context.Context, in *SetJobRequest, opts ...grpc.CallOption) (*SetJobResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetJobResponse)
+	err := c.cc.Invoke(ctx, Cluster_SetJob_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) RevokeCertificate(ctx context.Context, in *RevokedCertificate, opts ...grpc.CallOption) (*RevokedCertificates, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RevokedCertificates)
@@ -403,6 +430,11 @@ type ClusterServer interface {
 	// RecoverMeta replaces a meta group that has lost its majority with one that
 	// is rebuilt from the nodes. It fails with CODE_CONFLICT if a majority is reachable.
 	RecoverMeta(context.Context, *RecoverMetaRequest) (*RecoverMetaResponse, error)
+	// ListJobs asks every node about the import jobs. It needs no quorum.
+	ListJobs(context.Context, *ListJobsRequest) (*Jobs, error)
+	// SetJob returns once the leader of every group enforces the settings, and has answered the appends of a stopped job that it
+	// had accepted. If that is not certain after 20 s, it fails with CODE_CONFLICT; the settings are stored. It needs cluster version 5.
+	SetJob(context.Context, *SetJobRequest) (*SetJobResponse, error)
 	// RevokeCertificate makes every node refuse a certificate for good. It returns
 	// the whole list once every live node enforces it.
 	RevokeCertificate(context.Context, *RevokedCertificate) (*RevokedCertificates, error)
@@ -479,6 +511,12 @@ func (UnimplementedClusterServer) RecoverGroup(context.Context, *RecoverGroupReq
 }
 func (UnimplementedClusterServer) RecoverMeta(context.Context, *RecoverMetaRequest) (*RecoverMetaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverMeta not implemented")
+}
+func (UnimplementedClusterServer) ListJobs(context.Context, *ListJobsRequest) (*Jobs, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListJobs not implemented")
+}
+func (UnimplementedClusterServer) SetJob(context.Context, *SetJobRequest) (*SetJobResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetJob not implemented")
 }
 func (UnimplementedClusterServer) RevokeCertificate(context.Context, *RevokedCertificate) (*RevokedCertificates, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeCertificate not implemented")
@@ -878,6 +916,42 @@ func _Cluster_RecoverMeta_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_ListJobs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListJobsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ListJobs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ListJobs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ListJobs(ctx, req.(*ListJobsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_SetJob_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetJobRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).SetJob(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_SetJob_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).SetJob(ctx, req.(*SetJobRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_RevokeCertificate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokedCertificate)
 	if err := dec(in); err != nil {
@@ -1000,6 +1074,14 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecoverMeta",
 			Handler:    _Cluster_RecoverMeta_Handler,
+		},
+		{
+			MethodName: "ListJobs",
+			Handler:    _Cluster_ListJobs_Handler,
+		},
+		{
+			MethodName: "SetJob",
+			Handler:    _Cluster_SetJob_Handler,
 		},
 		{
 			MethodName: "RevokeCertificate",

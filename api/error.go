@@ -80,6 +80,7 @@ var grpcCodes = map[Code]codes.Code{
 	Code_CODE_NOT_LEADER:        codes.Unavailable,
 	Code_CODE_UNAVAILABLE:       codes.Unavailable,
 	Code_CODE_WRONG_CLUSTER:     codes.Unavailable,
+	Code_CODE_JOB_PAUSED:        codes.Unavailable,
 	Code_CODE_OVERLOADED:        codes.ResourceExhausted,
 	Code_CODE_DISK_FULL:         codes.ResourceExhausted,
 	Code_CODE_RETENTION_LIMIT:   codes.ResourceExhausted,

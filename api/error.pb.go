@@ -72,6 +72,9 @@ const (
 	Code_CODE_UPGRADE_REQUIRED Code = 26
 	// The node belongs to another cluster than the request names. Treat it as unreachable.
 	Code_CODE_WRONG_CLUSTER Code = 27
+	// An operator has paused the append's job. Retry after a delay.
+	Code_CODE_JOB_PAUSED    Code = 40
+	Code_CODE_JOB_CANCELLED Code = 41
 )
 
 // Enum value maps for Code.
@@ -105,6 +108,8 @@ var (
 		25: "CODE_INTERNAL",
 		26: "CODE_UPGRADE_REQUIRED",
 		27: "CODE_WRONG_CLUSTER",
+		40: "CODE_JOB_PAUSED",
+		41: "CODE_JOB_CANCELLED",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":       0,
@@ -135,6 +140,8 @@ var (
 		"CODE_INTERNAL":          25,
 		"CODE_UPGRADE_REQUIRED":  26,
 		"CODE_WRONG_CLUSTER":     27,
+		"CODE_JOB_PAUSED":        40,
+		"CODE_JOB_CANCELLED":     41,
 	}
 )
 
@@ -424,7 +431,7 @@ const file_api_error_proto_rawDesc = "" +
 	"\x10_available_bytes\"G\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12#\n" +
-	"\rcovers_before\x18\x02 \x01(\x04R\fcoversBefore*\xfe\x04\n" +
+	"\rcovers_before\x18\x02 \x01(\x04R\fcoversBefore*\xab\x05\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x18\n" +
@@ -454,7 +461,9 @@ const file_api_error_proto_rawDesc = "" +
 	"\x16CODE_PERMISSION_DENIED\x10\x18\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\x19\x12\x19\n" +
 	"\x15CODE_UPGRADE_REQUIRED\x10\x1a\x12\x16\n" +
-	"\x12CODE_WRONG_CLUSTER\x10\x1b*3\n" +
+	"\x12CODE_WRONG_CLUSTER\x10\x1b\x12\x13\n" +
+	"\x0fCODE_JOB_PAUSED\x10(\x12\x16\n" +
+	"\x12CODE_JOB_CANCELLED\x10)*3\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x01B Z\x1egithub.com/milvale/sidelog/apib\x06proto3"

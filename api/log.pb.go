@@ -355,8 +355,10 @@ type AppendOptions struct {
 	CheckedOffset *uint64 `protobuf:"varint,15,opt,name=checked_offset,json=checkedOffset,proto3,oneof" json:"checked_offset,omitempty"`
 	// The importer has not looked up the digest, so checked_offset covers only the name and the source.
 	HasUncheckedDigest bool `protobuf:"varint,16,opt,name=has_unchecked_digest,json=hasUncheckedDigest,proto3" json:"has_unchecked_digest,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With import_file: the file is accepted at any writer epoch, so that an import continues across a fence. epoch is ignored.
+	IgnoresFences bool `protobuf:"varint,40,opt,name=ignores_fences,json=ignoresFences,proto3" json:"ignores_fences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendOptions) Reset() {
@@ -462,6 +464,13 @@ func (x *AppendOptions) GetCheckedOffset() uint64 {
 func (x *AppendOptions) GetHasUncheckedDigest() bool {
 	if x != nil {
 		return x.HasUncheckedDigest
+	}
+	return false
+}
+
+func (x *AppendOptions) GetIgnoresFences() bool {
+	if x != nil {
+		return x.IgnoresFences
 	}
 	return false
 }
@@ -4779,7 +4788,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\x12+\n" +
 	"\x11previous_sequence\x18\x04 \x01(\x04R\x10previousSequence\x12\x1d\n" +
 	"\n" +
-	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\xe5\x04\n" +
+	"min_offset\x18\x05 \x01(\x04R\tminOffset\"\x8c\x05\n" +
 	"\rAppendOptions\x120\n" +
 	"\bproducer\x18\x01 \x01(\v2\x14.sidelog.v1.ProducerR\bproducer\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\tR\x0eidempotencyKey\x12,\n" +
@@ -4793,7 +4802,8 @@ const file_api_log_proto_rawDesc = "" +
 	"\x06stream\x18\f \x01(\v2\x1a.sidelog.v1.StreamPositionR\x06stream\x126\n" +
 	"\x15restored_time_unix_ms\x18\r \x01(\x03H\x02R\x12restoredTimeUnixMs\x88\x01\x01\x12*\n" +
 	"\x0echecked_offset\x18\x0f \x01(\x04H\x03R\rcheckedOffset\x88\x01\x01\x120\n" +
-	"\x14has_unchecked_digest\x18\x10 \x01(\bR\x12hasUncheckedDigestB\x12\n" +
+	"\x14has_unchecked_digest\x18\x10 \x01(\bR\x12hasUncheckedDigest\x12%\n" +
+	"\x0eignores_fences\x18( \x01(\bR\rignoresFencesB\x12\n" +
 	"\x10_expected_offsetB\x19\n" +
 	"\x17_snapshot_covers_beforeB\x18\n" +
 	"\x16_restored_time_unix_msB\x11\n" +

@@ -85,6 +85,7 @@ func (m *AppendOptions) CloneVT() *AppendOptions {
 	r.ImportFile = m.ImportFile.CloneVT()
 	r.Stream = m.Stream.CloneVT()
 	r.HasUncheckedDigest = m.HasUncheckedDigest
+	r.IgnoresFences = m.IgnoresFences
 	if rhs := m.ExpectedOffset; rhs != nil {
 		tmpVal := *rhs
 		r.ExpectedOffset = &tmpVal
@@ -1757,6 +1758,9 @@ func (this *AppendOptions) EqualVT(that *AppendOptions) bool {
 		return false
 	}
 	if this.HasUncheckedDigest != that.HasUncheckedDigest {
+		return false
+	}
+	if this.IgnoresFences != that.IgnoresFences {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4172,6 +4176,18 @@ func (m *AppendOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IgnoresFences {
+		i--
+		if m.IgnoresFences {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HasUncheckedDigest {
 		i--
@@ -8234,6 +8250,9 @@ func (m *AppendOptions) SizeVT() (n int) {
 	if m.HasUncheckedDigest {
 		n += 3
 	}
+	if m.IgnoresFences {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10462,6 +10481,26 @@ func (m *AppendOptions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUncheckedDigest = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresFences", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresFences = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20522,6 +20561,26 @@ func (m *AppendOptions) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasUncheckedDigest = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresFences", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresFences = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,6 +45,7 @@ type appendSettings struct {
 	restoredTimeUnixMs   *int64
 	checkedOffset        *uint64
 	hasUncheckedDigest   bool
+	ignoresFences        bool
 	// isBlocking is set if the caller waits for the result.
 	isBlocking bool
 }
@@ -107,7 +108,7 @@ func (s *appendSettings) fillOptions(options *api.AppendOptions) {
 	options.ExpectedOffset, options.SnapshotCoversBefore = s.expectedOffset, s.snapshotCoversBefore
 	options.JobId, options.ImportFile, options.Stream = s.jobID, s.importFile, s.stream
 	options.CheckedOffset, options.HasUncheckedDigest = s.checkedOffset, s.hasUncheckedDigest
-	options.RestoredTimeUnixMs = s.restoredTimeUnixMs
+	options.RestoredTimeUnixMs, options.IgnoresFences = s.restoredTimeUnixMs, s.ignoresFences
 }
 
 func (s *appendSettings) validate() error {

@@ -117,7 +117,7 @@ type ImportOptions struct {
 	MaxInFlight int
 	// MaxBytesPerSecond, unless it is 0, limits the rate at which files are sent.
 	MaxBytesPerSecond int64
-	// Timeout ends the import once no file has made progress for this long.
+	// Timeout ends the import once no file has made progress for this long. The time for which its job is paused does not count.
 	Timeout time.Duration
 	// FailedCheckScope says what a file blocks that fails its checks.
 	FailedCheckScope BlockScope
@@ -130,6 +130,8 @@ type ImportOptions struct {
 	// HashAll reads the missing files too before the first is sent, so that a plan also
 	// finds a wrong SHA256, and each large file that is ambiguous only by its bytes.
 	HashAll bool
+	// IgnoreFences saves the files at any writer epoch, so that a new writer's fence does not end the import. A seal still does.
+	IgnoreFences bool
 	// AllowOpenFiles accepts a file that some process has open for writing.
 	AllowOpenFiles bool
 	// OnCheck is called repeatedly while files are inspected, hashed and looked up.

@@ -219,6 +219,7 @@ func (f *plannedFile) buildSettings() appendSettings {
 	settings := applyOptions(append([]AppendOption{WithMetadata(f.identity.Name)}, f.Options...))
 	settings.jobID, settings.importFile, settings.digest, settings.key = f.plan.options.JobID, f.identity, f.result.Digest, ""
 	settings.checkedOffset, settings.hasUncheckedDigest = f.checkedOffset, !f.checkedState.isDigestChecked
+	settings.ignoresFences = f.plan.options.IgnoreFences
 	return settings
 }
 

@@ -150,7 +150,7 @@ func (g *groupRun) isRetryDue(now time.Time) bool {
 // shouldWait reports whether failure may pass.
 func (g *groupRun) shouldWait(failure error) bool {
 	switch cause := api.AsError(failure); cause.Code {
-	case api.Code_CODE_DISK_FULL:
+	case api.Code_CODE_DISK_FULL, api.Code_CODE_JOB_PAUSED:
 		return true
 	case api.Code_CODE_RETENTION_LIMIT:
 		return g.limits.isConsumed || cause.FirstOffset > 0

@@ -249,9 +249,22 @@ func (s *importScheduler) startFile(g *groupRun, unitCount int) {
 			default:
 				g.pending[0].result.Err = err
 				s.finishGroup(g, nil)
+				s.spreadCancellation(err)
 			}
 		}
 	}()
+}
+
+// spreadCancellation spares the idle groups an attempt if failure says that the job is cancelled. The running files get their own answers.
+func (s *importScheduler) spreadCancellation(failure error) {
+	if api.GetCode(failure) != api.Code_CODE_JOB_CANCELLED {
+		return
+	}
+	for _, g := range s.runs {
+		if !g.isChecking && g.runningCount == 0 {
+			s.finishGroup(g, withOutcome(failure, false))
+		}
+	}
 }
 
 // advanceGroup lists the group as ready, or finishes it, if its state calls for that.
@@ -290,6 +303,9 @@ func (s *importScheduler) finishGroup(g *groupRun, groupError error) {
 
 // delayGroup makes an idle group wait after failure.
 func (s *importScheduler) delayGroup(g *groupRun, failure error) {
+	if api.GetCode(failure) == api.Code_CODE_JOB_PAUSED {
+		s.progress.record()
+	}
 	if s.ctx.Err() == nil {
 		g.outage.record(failure, len(s.waiting))
 		s.waiting = append(s.waiting, g)

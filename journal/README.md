@@ -100,6 +100,7 @@ time. The [manual](../README.md#documentation) describes the present.
 
 ### Placement and health
 
+- [Nearby reads and manual placement](design/nearby-reads-and-manual-placement.md)
 - [The meta group](design/meta-group.md)
 - [Placement: copysets, repair and balancing](design/placement.md)
 - [Placement by disk use and load](design/load-placement.md)
@@ -125,6 +126,7 @@ time. The [manual](../README.md#documentation) describes the present.
 
 ### Imports
 
+- [Import jobs](design/import-jobs.md)
 - [Alternative import designs](design/import-alternatives.md)
 - [The client plans an import with the shared rule](design/import-client-planning.md)
 - [The import command: repeated flags, job directories, overrides and the remaining manifest](design/import-command-overrides.md)

@@ -14,7 +14,7 @@ from urllib.parse import quote, urlencode, urlsplit
 MIN_SOCKET_TIMEOUT_S = 5.0
 RETRY_TIMEOUT_S = 300.0
 RETRY_DELAY_S = 0.2
-RETRYABLE_CODES = {"unavailable", "timeout", "overloaded", "not_leader", "replica_not_found", "damaged"}
+RETRYABLE_CODES = {"unavailable", "timeout", "overloaded", "not_leader", "replica_not_found", "damaged", "job_paused"}
 
 Result = TypeVar("Result")
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -71,6 +70,7 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&c.createsGroups, "create", false, "create missing groups")
 	flags.IntVar(&c.options.ReplicaCount, "replicas", 3, "3 or 5, for the groups that --create creates")
 	addEpochFlag(flags, &c.epoch)
+	flags.BoolVar(&c.options.IgnoreFences, "ignore-fences", false, "save the files at any writer epoch, so that a fence does not end the import")
 	// All commands share options.timeout, so run sets the value of this default.
 	timeoutFlag := options.addClientFlags(c.command).PersistentFlags().Lookup("timeout")
 	timeoutFlag.DefValue = client.DefaultImportTimeout.String()
@@ -98,7 +98,7 @@ func (c *importCommand) run(args []string) error {
 	if !c.isDryRun && !c.keepsGoing && slices.ContainsFunc(c.files, func(file importFile) bool { return file.err != nil }) {
 		return c.reportImport(c.refuseFiles)
 	}
-	c.options.JobID, c.options.Timeout, c.options.MaxBytesPerSecond = c.jobID, c.timeout, int64(math.Ceil(float64(c.rateMiB)*(1<<20)))
+	c.options.JobID, c.options.Timeout = c.jobID, c.timeout
 	c.options.HashAll, c.options.CreateGroups, c.options.SkipAmbiguous = c.isDryRun, c.createsGroups && !c.isDryRun, c.skipsAmbiguous
 	if c.options.FailedCheckScope = client.BlockImport; c.keepsGoing {
 		c.options.FailedCheckScope = client.BlockLaterFiles
@@ -114,16 +114,14 @@ func (c *importCommand) run(args []string) error {
 	})
 }
 
-func (c *importCommand) validateFlags() error {
-	switch isRateValid := c.rateMiB >= 0 && c.rateMiB < 1<<40; {
+func (c *importCommand) validateFlags() (err error) {
+	switch c.options.MaxBytesPerSecond, err = c.rateMiB.getBytesPerSecond(); {
 	case c.options.MaxInFlight < 0:
 		return fmt.Errorf("--in-flight is %d, expected at least 0", c.options.MaxInFlight)
-	case !isRateValid:
-		return fmt.Errorf("--rate is %v MiB/s, expected a finite rate of at least 0", &c.rateMiB)
 	case c.remainingPath != "" && c.isDryRun:
 		return errors.New("--remaining and --dry-run exclude each other")
 	}
-	return nil
+	return err
 }
 
 // invalidateRemaining marks the remaining manifest of an earlier run. After a crash or an error, it would claim that this run's files are saved.

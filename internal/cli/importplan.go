@@ -66,7 +66,7 @@ func (c *importCommand) runDry(ctx context.Context, logClient *client.Client) er
 	for index, file := range c.files {
 		if c.createsGroups && api.GetCode(results[index].Err) == api.Code_CODE_GROUP_NOT_FOUND {
 			results[index].Err = nil
-			if epoch := c.getEpoch(file); epoch != 0 {
+			if epoch := c.getEpoch(file); epoch != 0 && !c.options.IgnoreFences {
 				results[index].Err = api.Refusedf(api.Code_CODE_FENCED, "the new group %q would be at writer epoch 0, not %d", file.group, epoch)
 			}
 		}

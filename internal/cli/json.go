@@ -69,7 +69,10 @@ func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) 
 	}
 }
 
-// formatEnumName converts NODE_STATE_ACTIVE to active, and PLACEMENT_AUTO to auto.
+// formatEnumName converts NODE_STATE_ACTIVE to active. Error codes keep their prefix.
 func formatEnumName(name string) string {
-	return strings.ToLower(strings.TrimPrefix(strings.TrimPrefix(name, "NODE_STATE_"), "PLACEMENT_"))
+	for _, prefix := range []string{"NODE_STATE_", "JOB_STATE_", "PLACEMENT_"} {
+		name = strings.TrimPrefix(name, prefix)
+	}
+	return strings.ToLower(name)
 }

@@ -67,7 +67,7 @@ func newRootCommand(args ...string) *cobra.Command {
 	for _, newCommand := range []func(*globalOptions) *cobra.Command{
 		newInitCommand, newStatusCommand, newNodeCommand, newMaintenanceCommand, newVerifyCommand,
 		newGroupCommand, newRetentionCommand, newCursorCommand, newSnapshotCommand,
-		newAppendCommand, newImportStatusCommand, newReadCommand, newTruncateCommand,
+		newAppendCommand, newImportStatusCommand, newJobCommand, newReadCommand, newTruncateCommand,
 		newBackupCommand, newRestoreCommand, newRecoverCommand,
 	} {
 		root.AddCommand(options.addClientFlags(newCommand(options)))

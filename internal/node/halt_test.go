@@ -153,7 +153,7 @@ func TestLeaderRefusesWhatItCouldNotApply(t *testing.T) {
 			proposal, err := leader.prepareAppend(&api.AppendRequest{GroupId: g.id, Records: []*api.NewRecord{{}}})
 			require.NoError(t, err)
 			change(proposal.Batch)
-			_, err = leader.submitAppend(t.Context(), proposal)
+			_, err = leader.submitAppend(t.Context(), proposal, 0)
 			requireCode(t, api.Code_CODE_INVALID_ARGUMENT, err)
 		}
 		_, err := leader.submitCommand(t.Context(), &replica.Command{

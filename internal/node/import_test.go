@@ -78,7 +78,7 @@ func (g testGroup) appendAtVersion1(data []byte, options *api.AppendOptions) {
 	require.NoError(g.t, err)
 	batch := proposal.Batch
 	batch.MetadataHash, batch.JobId, batch.ImportFile, proposal.Options = 0, "", nil, nil
-	_, err = leader.submitAppend(g.t.Context(), proposal)
+	_, err = leader.submitAppend(g.t.Context(), proposal, 0)
 	require.NoError(g.t, err)
 }
 

@@ -23,11 +23,7 @@ type revocations struct {
 
 func (r *revocations) load(store *logstore.Store) error {
 	stored := &api.RevokedCertificates{}
-	data, err := store.GetValue(revocationsValueName)
-	if err == nil {
-		err = stored.UnmarshalVT(data)
-	}
-	if err != nil {
+	if err := loadMessage(store, revocationsValueName, stored); err != nil {
 		return fmt.Errorf("load revoked certificates: %w", err)
 	}
 	r.setList(stored.Certificates)
@@ -57,9 +53,5 @@ func (r *revocations) AddRevokedCertificates(certificates []*api.RevokedCertific
 		return nil
 	}
 	r.setList(merged)
-	data, err := (&api.RevokedCertificates{Certificates: merged}).MarshalVT()
-	if err != nil {
-		return err
-	}
-	return r.values.saveValue(revocationsValueName, data)
+	return r.values.saveMessage(revocationsValueName, &api.RevokedCertificates{Certificates: merged})
 }

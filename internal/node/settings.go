@@ -56,14 +56,7 @@ func newSettings(lifecycle *lifecycle, values *valueWriter) *settings {
 func (s *settings) load(store *logstore.Store) error {
 	addresses, err := loadAddresses(store)
 	retention := &api.Retention{}
-	var data []byte
-	if err == nil {
-		data, err = store.GetValue(retentionValueName)
-	}
-	if err == nil {
-		err = retention.UnmarshalVT(data)
-	}
-	if err != nil {
+	if err := cmp.Or(err, loadMessage(store, retentionValueName, retention)); err != nil {
 		return fmt.Errorf("load node settings: %w", err)
 	}
 	s.addresses.Store(&addresses)
@@ -93,6 +86,23 @@ func (w *valueWriter) saveValue(name string, value []byte) error {
 	write.SetValue(name, value)
 	w.writer.Submit(write)
 	return context.Cause(w.ctx)
+}
+
+func (w *valueWriter) saveMessage(name string, message interface{ MarshalVT() ([]byte, error) }) error {
+	data, err := message.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return w.saveValue(name, data)
+}
+
+// loadMessage leaves message empty if the value does not exist.
+func loadMessage(store *logstore.Store, name string, message interface{ UnmarshalVT([]byte) error }) error {
+	data, err := store.GetValue(name)
+	if err != nil {
+		return err
+	}
+	return message.UnmarshalVT(data)
 }
 
 // GetAddress returns the address of a store, or "" if it is unknown.
@@ -147,9 +157,5 @@ func (s *settings) ConfirmDefaultRetention(retention *api.Retention, requestTime
 	if former := s.retention.Swap(&defaultRetention{retention, requestTime}); retention.EqualVT(former.policy) {
 		return nil
 	}
-	data, err := retention.MarshalVT()
-	if err != nil {
-		return err
-	}
-	return s.values.saveValue(retentionValueName, data)
+	return s.values.saveMessage(retentionValueName, retention)
 }

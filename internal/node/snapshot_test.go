@@ -127,7 +127,7 @@ func TestSnapshotWithMoreKeyBytesThanAFrame(t *testing.T) {
 			proposal, err := leader.prepareAppend(&api.AppendRequest{GroupId: g.id, Records: []*api.NewRecord{{}}, Options: &api.AppendOptions{IdempotencyKey: strconv.Itoa(number)}})
 			require.NoError(t, err)
 			proposal.Batch.Digest = digest
-			_, err = leader.submitAppend(t.Context(), proposal)
+			_, err = leader.submitAppend(t.Context(), proposal, 0)
 			require.NoError(t, err)
 		}
 		g.truncateAll()

@@ -141,14 +141,14 @@ func (u *Upload) submitCheck(ctx context.Context, digest []byte) (*replica.Appen
 	}
 	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
 	defer cancel()
-	return u.appender.submitAppend(ctx, check)
+	return u.appender.submitAppend(ctx, check, 0)
 }
 
 // isRefusalOfNewRecord reports whether err comes from a check that the leader skips for a duplicate.
 func isRefusalOfNewRecord(err error) bool {
 	switch api.GetCode(err) {
 	case api.Code_CODE_FENCED, api.Code_CODE_SEALED, api.Code_CODE_OFFSET_MISMATCH, api.Code_CODE_RETENTION_LIMIT,
-		api.Code_CODE_DISK_FULL, api.Code_CODE_TRUNCATED, api.Code_CODE_CONFLICT, api.Code_CODE_PRODUCER_EXPIRED:
+		api.Code_CODE_DISK_FULL, api.Code_CODE_TRUNCATED, api.Code_CODE_CONFLICT, api.Code_CODE_PRODUCER_EXPIRED, api.Code_CODE_JOB_PAUSED, api.Code_CODE_JOB_CANCELLED:
 		return true
 	default:
 		return false
@@ -291,7 +291,7 @@ func (u *Upload) stagePayload(ctx context.Context, source io.Reader, onReady fun
 			request.Voters = append(request.Voters, member.StoreId)
 		}
 	}
-	if u.staged, err = u.appender.transfer.Stage(ctx, request); err != nil {
+	if err := u.stageForJob(ctx, request); err != nil {
 		return 0, err
 	}
 	u.digest = u.staged.Manifest().Digest
@@ -307,7 +307,7 @@ func (u *Upload) Commit(ctx context.Context, expectedDigest []byte) (*api.Append
 		u.discardOnClose = result.Duplicate
 		return makeAppendResponse(result), nil
 	case api.Code_CODE_NOT_LEADER, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OVERLOADED, api.Code_CODE_TIMEOUT,
-		api.Code_CODE_PRODUCER_EXPIRED, api.Code_CODE_OUT_OF_ORDER:
+		api.Code_CODE_PRODUCER_EXPIRED, api.Code_CODE_OUT_OF_ORDER, api.Code_CODE_JOB_PAUSED:
 		// A retry can succeed with the staged bytes.
 	default:
 		u.discardOnClose = true
@@ -336,6 +336,9 @@ func (u *Upload) commit(ctx context.Context, expectedDigest []byte) (*replica.Ap
 		Records: []*api.NewRecord{{Data: u.inlineData, Metadata: u.header.Metadata}},
 	}
 	proposal, err := u.appender.prepareAppend(request)
+	if err == nil {
+		err = u.appender.WaitForJobRate(ctx, request)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -346,7 +349,7 @@ func (u *Upload) commit(ctx context.Context, expectedDigest []byte) (*replica.Ap
 	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
 	defer cancel()
 	timer := startWriteTimer(u.appender.scheduler, request)
-	result, err := u.appender.submitAppend(ctx, proposal)
+	result, err := u.appender.submitAppend(ctx, proposal, uint64(len(u.inlineData)))
 	if permit.Release(); err == nil {
 		timer.recordCommit(u.appender.scheduler)
 	}
@@ -360,7 +363,7 @@ func (u *Upload) proposePayload(ctx context.Context) (*replica.Append, error) {
 	for deadline := time.Now().Add(lagTimeout); ; {
 		proposal := u.makeAppend(u.digest, u.staged.Manifest().SizeBytes)
 		proposal.Payload, proposal.StagedStores, proposal.IgnoreLag = u.staged.Manifest(), u.staged.ListSyncedStores(), time.Now().After(deadline)
-		result, err := u.appender.submitAppend(ctx, proposal)
+		result, err := u.appender.submitAppend(ctx, proposal, proposal.Payload.SizeBytes)
 		if !errors.Is(err, replica.ErrReplicasLagging) || ctx.Err() != nil {
 			return result, err
 		}

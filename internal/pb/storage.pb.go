@@ -2924,11 +2924,66 @@ func (x *EntryRange) GetLast() uint64 {
 	return 0
 }
 
+// JobSettings holds the import jobs whose settings are not the defaults. Requires cluster version 5.
+type JobSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with each change, also across recoveries of the meta group.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// In the order of their changes. Each has only its ID and its settings.
+	Jobs          []*api.Job `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobSettings) Reset() {
+	*x = JobSettings{}
+	mi := &file_internal_pb_storage_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobSettings) ProtoMessage() {}
+
+func (x *JobSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_storage_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobSettings.ProtoReflect.Descriptor instead.
+func (*JobSettings) Descriptor() ([]byte, []int) {
+	return file_internal_pb_storage_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *JobSettings) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *JobSettings) GetJobs() []*api.Job {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 var File_internal_pb_storage_proto protoreflect.FileDescriptor
 
 const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/storage.proto\x12\x10sidelog.internal\x1a\x0fapi/error.proto\x1a\rapi/log.proto\"\\\n" +
+	"\x19internal/pb/storage.proto\x12\x10sidelog.internal\x1a\x0fapi/error.proto\x1a\rapi/job.proto\x1a\rapi/log.proto\"\\\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x19\n" +
@@ -3206,7 +3261,10 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"EntryRange\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last*\x9e\x02\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"L\n" +
+	"\vJobSettings\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
+	"\x04jobs\x18\x02 \x03(\v2\x0f.sidelog.v1.JobR\x04jobs*\x9e\x02\n" +
 	"\aProblem\x12\x10\n" +
 	"\fPROBLEM_NONE\x10\x00\x12\x17\n" +
 	"\x13PROBLEM_UNREACHABLE\x10\x01\x12\x17\n" +
@@ -3235,7 +3293,7 @@ func file_internal_pb_storage_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_storage_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_pb_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_pb_storage_proto_goTypes = []any{
 	(Problem)(0),               // 0: sidelog.internal.Problem
 	(MembershipChange_Kind)(0), // 1: sidelog.internal.MembershipChange.Kind
@@ -3266,34 +3324,36 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*MemberProblem)(nil),      // 26: sidelog.internal.MemberProblem
 	(*ReplicaCheck)(nil),       // 27: sidelog.internal.ReplicaCheck
 	(*EntryRange)(nil),         // 28: sidelog.internal.EntryRange
-	(api.Placement)(0),         // 29: sidelog.v1.Placement
-	(*api.ImportFile)(nil),     // 30: sidelog.v1.ImportFile
-	(*api.StreamRun)(nil),      // 31: sidelog.v1.StreamRun
-	(*api.RestoreStatus)(nil),  // 32: sidelog.v1.RestoreStatus
-	(*api.Cursor)(nil),         // 33: sidelog.v1.Cursor
-	(*api.Fence)(nil),          // 34: sidelog.v1.Fence
-	(*api.Retention)(nil),      // 35: sidelog.v1.Retention
-	(*api.Snapshot)(nil),       // 36: sidelog.v1.Snapshot
-	(*api.KeptLog)(nil),        // 37: sidelog.v1.KeptLog
-	(*api.LeaderHistory)(nil),  // 38: sidelog.v1.LeaderHistory
+	(*JobSettings)(nil),        // 29: sidelog.internal.JobSettings
+	(api.Placement)(0),         // 30: sidelog.v1.Placement
+	(*api.ImportFile)(nil),     // 31: sidelog.v1.ImportFile
+	(*api.StreamRun)(nil),      // 32: sidelog.v1.StreamRun
+	(*api.RestoreStatus)(nil),  // 33: sidelog.v1.RestoreStatus
+	(*api.Cursor)(nil),         // 34: sidelog.v1.Cursor
+	(*api.Fence)(nil),          // 35: sidelog.v1.Fence
+	(*api.Retention)(nil),      // 36: sidelog.v1.Retention
+	(*api.Snapshot)(nil),       // 37: sidelog.v1.Snapshot
+	(*api.KeptLog)(nil),        // 38: sidelog.v1.KeptLog
+	(*api.LeaderHistory)(nil),  // 39: sidelog.v1.LeaderHistory
+	(*api.Job)(nil),            // 40: sidelog.v1.Job
 }
 var file_internal_pb_storage_proto_depIdxs = []int32{
 	2,  // 0: sidelog.internal.Descriptor.members:type_name -> sidelog.internal.Member
-	29, // 1: sidelog.internal.Descriptor.initial_placement:type_name -> sidelog.v1.Placement
+	30, // 1: sidelog.internal.Descriptor.initial_placement:type_name -> sidelog.v1.Placement
 	1,  // 2: sidelog.internal.MembershipChange.kind:type_name -> sidelog.internal.MembershipChange.Kind
-	30, // 3: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
-	31, // 4: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
+	31, // 3: sidelog.internal.Batch.import_file:type_name -> sidelog.v1.ImportFile
+	32, // 4: sidelog.internal.Batch.stream_run:type_name -> sidelog.v1.StreamRun
 	12, // 5: sidelog.internal.Truncation.through:type_name -> sidelog.internal.Position
-	32, // 6: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
+	33, // 6: sidelog.internal.RestoreStep.status:type_name -> sidelog.v1.RestoreStatus
 	21, // 7: sidelog.internal.RestoreStep.keys:type_name -> sidelog.internal.KeyRecord
 	21, // 8: sidelog.internal.KeyRecords.keys:type_name -> sidelog.internal.KeyRecord
 	7,  // 9: sidelog.internal.Command.truncate:type_name -> sidelog.internal.Truncation
-	33, // 10: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
-	34, // 11: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
-	35, // 12: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
+	34, // 10: sidelog.internal.Command.set_cursor:type_name -> sidelog.v1.Cursor
+	35, // 11: sidelog.internal.Command.fence:type_name -> sidelog.v1.Fence
+	36, // 12: sidelog.internal.Command.set_retention:type_name -> sidelog.v1.Retention
 	8,  // 13: sidelog.internal.Command.restore:type_name -> sidelog.internal.RestoreStep
 	9,  // 14: sidelog.internal.Command.add_import_id:type_name -> sidelog.internal.KeyRecords
-	29, // 15: sidelog.internal.Command.set_placement:type_name -> sidelog.v1.Placement
+	30, // 15: sidelog.internal.Command.set_placement:type_name -> sidelog.v1.Placement
 	18, // 16: sidelog.internal.Command.setting_change:type_name -> sidelog.internal.SettingChange
 	5,  // 17: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
 	6,  // 18: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
@@ -3301,23 +3361,23 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	12, // 20: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position
 	13, // 21: sidelog.internal.LogState.term_starts:type_name -> sidelog.internal.TermStart
 	15, // 22: sidelog.internal.ProducerState.results:type_name -> sidelog.internal.AppendResult
-	33, // 23: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
-	36, // 24: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
-	35, // 25: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
+	34, // 23: sidelog.internal.GroupState.cursors:type_name -> sidelog.v1.Cursor
+	37, // 24: sidelog.internal.GroupState.snapshot:type_name -> sidelog.v1.Snapshot
+	36, // 25: sidelog.internal.GroupState.retention:type_name -> sidelog.v1.Retention
 	16, // 26: sidelog.internal.GroupState.producers:type_name -> sidelog.internal.ProducerState
 	19, // 27: sidelog.internal.GroupState.pinned_counts:type_name -> sidelog.internal.DailyCount
-	32, // 28: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
+	33, // 28: sidelog.internal.GroupState.restore:type_name -> sidelog.v1.RestoreStatus
 	18, // 29: sidelog.internal.GroupState.setting_changes:type_name -> sidelog.internal.SettingChange
-	37, // 30: sidelog.internal.GroupState.kept_logs:type_name -> sidelog.v1.KeptLog
-	38, // 31: sidelog.internal.GroupState.leader_history:type_name -> sidelog.v1.LeaderHistory
-	29, // 32: sidelog.internal.GroupState.placement:type_name -> sidelog.v1.Placement
+	38, // 30: sidelog.internal.GroupState.kept_logs:type_name -> sidelog.v1.KeptLog
+	39, // 31: sidelog.internal.GroupState.leader_history:type_name -> sidelog.v1.LeaderHistory
+	30, // 32: sidelog.internal.GroupState.placement:type_name -> sidelog.v1.Placement
 	17, // 33: sidelog.internal.Checkpoint.state:type_name -> sidelog.internal.GroupState
 	3,  // 34: sidelog.internal.Checkpoint.descriptors:type_name -> sidelog.internal.Descriptor
 	3,  // 35: sidelog.internal.Checkpoint.latest_group:type_name -> sidelog.internal.Descriptor
 	12, // 36: sidelog.internal.Checkpoint.applied:type_name -> sidelog.internal.Position
 	15, // 37: sidelog.internal.KeyRecord.result:type_name -> sidelog.internal.AppendResult
-	30, // 38: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
-	31, // 39: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
+	31, // 38: sidelog.internal.KeyRecord.import_file:type_name -> sidelog.v1.ImportFile
+	32, // 39: sidelog.internal.KeyRecord.stream_run:type_name -> sidelog.v1.StreamRun
 	12, // 40: sidelog.internal.Snapshot.base:type_name -> sidelog.internal.Position
 	3,  // 41: sidelog.internal.Snapshot.group:type_name -> sidelog.internal.Descriptor
 	17, // 42: sidelog.internal.Snapshot.state:type_name -> sidelog.internal.GroupState
@@ -3327,14 +3387,15 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	17, // 46: sidelog.internal.SnapshotPiece.state:type_name -> sidelog.internal.GroupState
 	3,  // 47: sidelog.internal.ReplicaSummary.group:type_name -> sidelog.internal.Descriptor
 	26, // 48: sidelog.internal.ReplicaSummary.problems:type_name -> sidelog.internal.MemberProblem
-	29, // 49: sidelog.internal.ReplicaSummary.placement:type_name -> sidelog.v1.Placement
+	30, // 49: sidelog.internal.ReplicaSummary.placement:type_name -> sidelog.v1.Placement
 	0,  // 50: sidelog.internal.MemberProblem.problem:type_name -> sidelog.internal.Problem
 	28, // 51: sidelog.internal.ReplicaCheck.damaged_entries:type_name -> sidelog.internal.EntryRange
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	40, // 52: sidelog.internal.JobSettings.jobs:type_name -> sidelog.v1.Job
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_storage_proto_init() }
@@ -3366,7 +3427,7 @@ func file_internal_pb_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_storage_proto_rawDesc), len(file_internal_pb_storage_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

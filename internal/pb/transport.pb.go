@@ -379,8 +379,10 @@ type BulkMessage struct {
 	SnapshotRequest *SnapshotRequest `protobuf:"bytes,9,opt,name=snapshot_request,json=snapshotRequest,proto3" json:"snapshot_request,omitempty"`
 	SnapshotPiece   *SnapshotPiece   `protobuf:"bytes,10,opt,name=snapshot_piece,json=snapshotPiece,proto3" json:"snapshot_piece,omitempty"`
 	EntryRequest    *EntryRequest    `protobuf:"bytes,11,opt,name=entry_request,json=entryRequest,proto3" json:"entry_request,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In an offer: the weight of the upload's job, if that exceeds 1, which needs cluster version 5.
+	JobWeight     uint32 `protobuf:"varint,40,opt,name=job_weight,json=jobWeight,proto3" json:"job_weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BulkMessage) Reset() {
@@ -490,6 +492,13 @@ func (x *BulkMessage) GetEntryRequest() *EntryRequest {
 	return nil
 }
 
+func (x *BulkMessage) GetJobWeight() uint32 {
+	if x != nil {
+		return x.JobWeight
+	}
+	return 0
+}
+
 var File_internal_pb_transport_proto protoreflect.FileDescriptor
 
 const file_internal_pb_transport_proto_rawDesc = "" +
@@ -521,7 +530,7 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_LIVENESS\x10\x01\x12\r\n" +
 	"\tKIND_RAFT\x10\x02\x12\r\n" +
-	"\tKIND_BULK\x10\x03\"\x93\x06\n" +
+	"\tKIND_BULK\x10\x03\"\xb2\x06\n" +
 	"\vBulkMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".sidelog.internal.BulkMessage.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1b\n" +
@@ -536,7 +545,9 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\x10snapshot_request\x18\t \x01(\v2!.sidelog.internal.SnapshotRequestR\x0fsnapshotRequest\x12F\n" +
 	"\x0esnapshot_piece\x18\n" +
 	" \x01(\v2\x1f.sidelog.internal.SnapshotPieceR\rsnapshotPiece\x12C\n" +
-	"\rentry_request\x18\v \x01(\v2\x1e.sidelog.internal.EntryRequestR\fentryRequest\"\xff\x01\n" +
+	"\rentry_request\x18\v \x01(\v2\x1e.sidelog.internal.EntryRequestR\fentryRequest\x12\x1d\n" +
+	"\n" +
+	"job_weight\x18( \x01(\rR\tjobWeight\"\xff\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

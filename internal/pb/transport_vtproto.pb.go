@@ -81,6 +81,7 @@ func (m *BulkMessage) CloneVT() *BulkMessage {
 	r.SnapshotRequest = m.SnapshotRequest.CloneVT()
 	r.SnapshotPiece = m.SnapshotPiece.CloneVT()
 	r.EntryRequest = m.EntryRequest.CloneVT()
+	r.JobWeight = m.JobWeight
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -219,6 +220,9 @@ func (this *BulkMessage) EqualVT(that *BulkMessage) bool {
 		return false
 	}
 	if !this.EntryRequest.EqualVT(that.EntryRequest) {
+		return false
+	}
+	if this.JobWeight != that.JobWeight {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -414,6 +418,13 @@ func (m *BulkMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.JobWeight != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JobWeight))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.EntryRequest != nil {
 		size, err := m.EntryRequest.MarshalToSizedBufferVT(dAtA[:i])
@@ -633,6 +644,9 @@ func (m *BulkMessage) SizeVT() (n int) {
 	if m.EntryRequest != nil {
 		l = m.EntryRequest.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.JobWeight != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.JobWeight))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1379,6 +1393,25 @@ func (m *BulkMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JobWeight", wireType)
+			}
+			m.JobWeight = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JobWeight |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,6 +46,9 @@ func (t *changeTable) recordMutation(committed *catalog.Catalog, mutation *metap
 	if mutation.DefaultRetention != nil {
 		t.versions[settingKey{}] = version
 	}
+	if mutation.JobSettings != nil {
+		t.versions[jobSettingsKey] = version
+	}
 	for _, store := range mutation.Stores {
 		t.versions[settingKey{storeID: store.Id}] = version
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/job"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/overview"
 	"github.com/milvale/sidelog/internal/replica/logmerge"
@@ -41,6 +42,8 @@ type Node interface {
 	GetReportSignal() <-chan struct{}
 	ListRevokedCertificates() security.RevocationList
 	AddRevokedCertificates(certificates []*api.RevokedCertificate) error
+	GetJobs() *job.Table
+	SetJobSettings(settings *pb.JobSettings) error
 	SetDraining(draining bool)
 	GetStatus() *api.NodeStatus
 	GetSpace() string

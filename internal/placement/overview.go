@@ -193,6 +193,9 @@ func (p *peerServer) Survey(ctx context.Context, request *metapb.SurveyRequest) 
 		response.Group, err = s.overview.surveyor.SurveyGroup(ctx, request.GroupId, time.Now())
 		return response, err
 	}
+	if response.Jobs = s.node.GetJobs().ListActivity(time.Now()); request.JobsOnly {
+		return response, nil
+	}
 	response.Status = s.getNodeStatus()
 	if keyBytes, err := s.node.EstimateKeyBytes(); err == nil {
 		response.Status.KeyBytes = &keyBytes

@@ -90,7 +90,9 @@ type Service struct {
 	storeScans         cache[checkFunc]
 	formerGroups       formerGroupState
 	incompatibilityLog sync.Once
-	routes             *routes.Cache
+	// fallbackBuckets pace the jobs while no meta leader answers.
+	fallbackBuckets bucketTable
+	routes          *routes.Cache
 	// The clients' costly requests take turns to hold mu, and to read the route table.
 	catalogGate, tableGate requestGate
 
@@ -149,6 +151,7 @@ func Start(config Config) (*Service, error) {
 		return nil, err
 	}
 	s.node.SetSuccessorFinder(s.findSuccessors)
+	s.node.GetJobs().SetReserver(s.reserveJobBytes)
 	s.background.Go(s.runReporter)
 	s.background.Go(s.runMetaLog)
 	s.background.Go(func() { s.routes.Run(s.ctx) })

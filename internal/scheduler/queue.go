@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sort"
@@ -21,6 +22,8 @@ type Request struct {
 	// GroupID is 0 for work that belongs to no group.
 	GroupID   uint64
 	CostBytes int64
+	// ShareBytes, if set, replaces CostBytes in the division of a class among its groups.
+	ShareBytes int64
 	// MaxHoldTime, if set, releases the permit that long after its grant, for a holder that may stall.
 	MaxHoldTime time.Duration
 	// IsCommit says that a commit writes the bytes, so a Disk neither drains them nor delays the commit for them.
@@ -125,6 +128,7 @@ func (q *Queue) Run(ctx context.Context, request Request, operation func() error
 // Submit queues a request without waiting. The caller releases the permit, granted or not.
 func (q *Queue) Submit(request Request) *Permit {
 	request.CostBytes = max(request.CostBytes, 1)
+	request.ShareBytes = cmp.Or(request.ShareBytes, request.CostBytes)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	class := &q.classes[request.Class]
@@ -134,7 +138,7 @@ func (q *Queue) Submit(request Request) *Permit {
 		class.groups[request.GroupID] = group
 	}
 	group.permitCount++
-	group.lastFinishTag = max(group.lastFinishTag, class.grantedTag) + request.CostBytes
+	group.lastFinishTag = max(group.lastFinishTag, class.grantedTag) + request.ShareBytes
 	permit := &Permit{queue: q, request: request, group: group, finishTag: group.lastFinishTag, granted: make(chan struct{}), startTime: time.Now()}
 	index := sort.Search(len(class.waiting), func(i int) bool { return class.waiting[i].finishTag > permit.finishTag })
 	class.waiting = slices.Insert(class.waiting, index, permit)
@@ -267,12 +271,12 @@ func (c *classQueue) removeWaiting(index int) *Permit {
 func (c *classQueue) withdrawPermit(p *Permit) {
 	firstIndex := slices.Index(c.waiting, p)
 	c.removeWaiting(firstIndex)
-	p.group.lastFinishTag -= p.request.CostBytes
+	p.group.lastFinishTag -= p.request.ShareBytes
 	for offset, later := range c.waiting[firstIndex:] {
 		if later.group != p.group {
 			continue
 		}
-		later.finishTag -= p.request.CostBytes
+		later.finishTag -= p.request.ShareBytes
 		for index := firstIndex + offset; index > 0 && c.waiting[index-1].finishTag > later.finishTag; index-- {
 			c.waiting[index-1], c.waiting[index] = later, c.waiting[index-1]
 		}

@@ -24,7 +24,7 @@ func isDestructive(request any) bool {
 	case *api.RecoverMetaRequest:
 		return request.AcceptDataLoss
 	case *api.DeleteGroupRequest, *api.SetReplicaCountRequest, *api.Retention, *api.SetNodeStateRequest, *api.RevokedCertificate,
-		*api.OmitLostNodeRequest, *api.SetMaintenanceRequest, *api.MoveLeaderRequest, *api.MoveReplicaRequest:
+		*api.OmitLostNodeRequest, *api.SetMaintenanceRequest, *api.MoveLeaderRequest, *api.MoveReplicaRequest, *api.SetJobRequest:
 		return true
 	default:
 		return false

@@ -57,6 +57,7 @@ func handleAppendRecord(c *call) error {
 			JobId:                string(c.parseEscapedHeader(jobIDHeader)),
 			ImportFile:           c.parseImportFile(),
 			CheckedOffset:        c.parseUintHeader(importCheckedOffsetHeader),
+			IgnoresFences:        c.parseBool("ignore_fences"),
 			ExpectedOffset:       c.parseOptionalUint("expected_offset"),
 			Epoch:                c.parseEpoch(),
 			SnapshotCoversBefore: c.parseOptionalUint("snapshot_covers_before"),

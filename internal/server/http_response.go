@@ -31,6 +31,7 @@ var httpStatuses = map[api.Code]int{
 	api.Code_CODE_NOT_LEADER:        http.StatusServiceUnavailable,
 	api.Code_CODE_REPLICA_NOT_FOUND: http.StatusServiceUnavailable,
 	api.Code_CODE_TIMEOUT:           http.StatusServiceUnavailable,
+	api.Code_CODE_JOB_PAUSED:        http.StatusServiceUnavailable,
 	api.Code_CODE_DAMAGED:           http.StatusServiceUnavailable,
 	api.Code_CODE_DISK_FULL:         http.StatusInsufficientStorage,
 	api.Code_CODE_RETENTION_LIMIT:   http.StatusInsufficientStorage,

@@ -45,6 +45,11 @@ func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (_ 
 	if err != nil {
 		return nil, err
 	}
+	if !isSideloaded(request) {
+		if err := l.node.WaitForJobRate(ctx, request); err != nil {
+			return nil, err
+		}
+	}
 	admission, err := l.admitAppend(ctx, request, costBytes)
 	if err != nil {
 		return nil, err

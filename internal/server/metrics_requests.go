@@ -75,10 +75,10 @@ func (m *requestMetrics) countFailedRequest(err error, origins []string) {
 	}
 }
 
-// countWriteFailure counts err, unless it is nil or only sends the client to another node.
+// countWriteFailure counts err, unless it is nil, is what an operator has asked for, or only sends the client to another node.
 func (m *requestMetrics) countWriteFailure(err error) {
 	switch failure := api.AsError(err); {
-	case failure == nil, failure.Code == api.Code_CODE_REPLICA_NOT_FOUND:
+	case failure == nil, failure.Code == api.Code_CODE_REPLICA_NOT_FOUND, failure.Code == api.Code_CODE_JOB_PAUSED, failure.Code == api.Code_CODE_JOB_CANCELLED:
 	case failure.Code == api.Code_CODE_NOT_LEADER && failure.LeaderAddress != "":
 	case m.failedWrites[failure.Code] != nil:
 		m.failedWrites[failure.Code].Inc()

@@ -43,7 +43,7 @@ func sendRequest(t *testing.T, method, url, body string, header ...string) (int,
 }
 
 func TestManualGroupsStayWhileOthersMoveAndAfterARestore(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, cluster := clitest.StartCluster(t, devcluster.Config{})
 	founders := slices.Sorted(slices.Values(cluster.Addresses()))
 	// Balancing moves the lowest IDs first.
@@ -87,7 +87,7 @@ func TestManualGroupsStayWhileOthersMoveAndAfterARestore(t *testing.T) {
 }
 
 func TestPlacementSurvivesTheRecoveryOfTheMetaGroupAndOfItsGroup(t *testing.T) {
-	t.Parallel()
+	devtest.RunInParallel(t)
 	sh, cluster := clitest.StartCluster(t, devcluster.Config{})
 	sh.Run("group", "create", "created", "reverted", "--placement", "manual")
 	sh.Run("group", "create", "changed")

@@ -3,6 +3,8 @@ package transfer
 import (
 	"context"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
@@ -18,6 +20,8 @@ const (
 	// The minimum costs limit the number of tiny payloads, each of which also takes connections and a file.
 	minUploadCostBytes = 256 << 10
 	minFetchCostBytes  = 512 << 10
+	// startedWeight multiplies the weight of an upload that asks for its admission again.
+	startedWeight = 8
 	// streamCostBytes is the nominal cost of a snapshot or entry stream, which holds one message.
 	streamCostBytes      = 1 << 20
 	maxStreamCount       = 4
@@ -88,24 +92,31 @@ type admission struct {
 	queue   *scheduler.Queue
 	request scheduler.Request
 	// permit is nil unless the admission is held.
-	permit *scheduler.Permit
+	permit     *scheduler.Permit
+	hasStarted bool
 }
 
-// newAdmission returns an admission that is not held. Its request names no group, so the oldest upload goes
-// first. With equal shares, the uploads to a hot group would wait for those of all others until they time out.
-func (q *queues) newAdmission(sizeBytes int64) *admission {
-	if isSmallUpload(sizeBytes) {
-		return &admission{queue: q.smallUploads, request: scheduler.Request{Class: scheduler.ClassImport, CostBytes: max(sizeBytes, minUploadCostBytes)}}
+// newAdmission returns an admission that is not held. Jobs share the queue by weight, and within a job the oldest upload goes
+// first. With shares for groups, the uploads to a hot group would wait for those of all others until they time out.
+func (q *queues) newAdmission(upload StageRequest) *admission {
+	a := &admission{queue: q.uploads, request: scheduler.Request{Class: scheduler.ClassImport, GroupID: xxh3.HashString(upload.JobID), CostBytes: windowBytes}}
+	if isSmallUpload(upload.SizeBytes) {
+		a.queue, a.request.CostBytes = q.smallUploads, max(upload.SizeBytes, minUploadCostBytes)
 	}
-	return &admission{queue: q.uploads, request: scheduler.Request{Class: scheduler.ClassImport, CostBytes: windowBytes}}
+	a.request.ShareBytes = max(upload.SizeBytes, a.request.CostBytes) / int64(max(upload.JobWeight, 1))
+	return a
 }
 
 // acquire waits until the admission is held.
 func (a *admission) acquire(ctx context.Context) (err error) {
 	if a.permit == nil {
-		a.permit, err = a.queue.Acquire(ctx, a.request)
-		// From now on the upload holds files and connections, so it has priority over those that have not started.
-		a.request.Class = scheduler.ClassAppend
+		request := a.request
+		// An upload that holds files and connections passes those of its own job that have not started, but not those of a much heavier one.
+		if a.hasStarted {
+			request.GroupID, request.ShareBytes = ^request.GroupID, request.ShareBytes/startedWeight
+		}
+		a.permit, err = a.queue.Acquire(ctx, request)
+		a.hasStarted = true
 	}
 	return err
 }

@@ -19,8 +19,8 @@ import (
 func TestAdmissionServesStartedUploadsFirstAndThenTheOldest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queues := newQueues(scheduler.New(0), windowBytes, mib)
-		started, holder, canceled := queues.newAdmission(-1), queues.newAdmission(-1), queues.newAdmission(-1)
-		older, newer := queues.newAdmission(-1), queues.newAdmission(-1)
+		started, holder, canceled := queues.newAdmission(StageRequest{SizeBytes: -1}), queues.newAdmission(StageRequest{SizeBytes: -1}), queues.newAdmission(StageRequest{SizeBytes: -1})
+		older, newer := queues.newAdmission(StageRequest{SizeBytes: -1}), queues.newAdmission(StageRequest{SizeBytes: -1})
 		require.NoError(t, started.acquire(t.Context()))
 		started.release()
 		require.NoError(t, holder.acquire(t.Context()))
@@ -41,6 +41,56 @@ func TestAdmissionServesStartedUploadsFirstAndThenTheOldest(t *testing.T) {
 		for _, expected := range []*admission{started, older, newer} {
 			require.Same(t, expected, <-order)
 		}
+	})
+}
+
+func TestJobsShareAdmissionsByWeightAndBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queues := newQueues(scheduler.New(0), windowBytes, mib)
+		holder := queues.newAdmission(StageRequest{SizeBytes: -1})
+		require.NoError(t, holder.acquire(t.Context()))
+		order := make(chan StageRequest, 300)
+		for _, upload := range []StageRequest{{JobID: "backfill", SizeBytes: 64 * mib}, {SizeBytes: 8 * mib}, {JobID: "urgent", JobWeight: 4, SizeBytes: 32 * mib}} {
+			for range 100 {
+				go func() {
+					waiter := queues.newAdmission(upload)
+					if waiter.acquire(t.Context()) == nil {
+						order <- upload
+						waiter.release()
+					}
+				}()
+			}
+			synctest.Wait()
+		}
+		holder.release()
+		admittedBytes := map[string]int64{}
+		for range 10 + 80 + 80 {
+			upload := <-order
+			admittedBytes[upload.JobID] += upload.SizeBytes
+		}
+		require.Equal(t, map[string]int64{"backfill": 640 * mib, "": 640 * mib, "urgent": 4 * 640 * mib}, admittedBytes)
+	})
+}
+
+func TestHeavyJobPassesTheStartedUploadsOfALightOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queues := newQueues(scheduler.New(0), windowBytes, mib)
+		started, holder := queues.newAdmission(StageRequest{SizeBytes: -1}), queues.newAdmission(StageRequest{SizeBytes: -1})
+		require.NoError(t, started.acquire(t.Context()))
+		started.release()
+		require.NoError(t, holder.acquire(t.Context()))
+		urgent, order := queues.newAdmission(StageRequest{JobID: "urgent", JobWeight: 100, SizeBytes: -1}), make(chan *admission, 2)
+		for _, waiter := range []*admission{started, urgent} {
+			go func() {
+				if waiter.acquire(t.Context()) == nil {
+					order <- waiter
+					waiter.release()
+				}
+			}()
+			synctest.Wait()
+		}
+		holder.release()
+		require.Same(t, urgent, <-order)
 	})
 }
 

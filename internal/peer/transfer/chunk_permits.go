@@ -27,7 +27,9 @@ func (s *Service) acquireChunkPermit(ctx context.Context, owner *claim, sizeByte
 	queue, class, r := s.queues.receivedChunks, owner.getClass(), &owner.reservation
 	index := int(owner.chunkCount.Load())
 	if class != scheduler.ClassQuorum || index >= len(manifest.GetChunkChecksums()) {
-		return queue.Acquire(ctx, scheduler.Request{Class: class, CostBytes: sizeBytes})
+		// The chunks of one weight are served in order.
+		weight := owner.getWeight()
+		return queue.Acquire(ctx, scheduler.Request{Class: class, GroupID: uint64(weight - 1), CostBytes: sizeBytes, ShareBytes: sizeBytes / weight})
 	}
 	r.stopExpiration()
 	r.mutex.Lock()

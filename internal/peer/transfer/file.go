@@ -20,12 +20,19 @@ func (s *Service) createFile(owner *claim, sizeBytes int64, class scheduler.Clas
 		SizeBytes:       sizeBytes,
 		Class:           class,
 		IsPacedByClient: owner.isUpload,
+		Weight:          owner.getWeight(),
 	})
 	if err == nil {
 		owner.writer.Store(writer)
 	}
 	return err
 }
+
+// maxTransferWeight bounds the advantage of a running upload, because one that gets nothing would reach its timeouts.
+const maxTransferWeight = 16
+
+// getWeight returns the payload's share of the disk and the receive buffers. It also favors a job on the nodes where it only has followers.
+func (c *claim) getWeight() int64 { return int64(min(max(c.jobWeight, 1), maxTransferWeight)) }
 
 // getClass returns the scheduler class of the file's writes. It requires createFile.
 func (c *claim) getClass() scheduler.Class { return c.writer.Load().GetClass() }

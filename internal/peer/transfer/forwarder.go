@@ -71,6 +71,9 @@ func (w *forwarder) start(payload *sidestore.Payload) {
 func (w *forwarder) run(ctx context.Context, payload *sidestore.Payload) (err error) {
 	f := w.fanout
 	offer := &pb.BulkMessage{Kind: pb.BulkMessage_KIND_OFFER, GroupId: f.request.GroupID, UploadId: f.request.UploadID, SizeBytes: f.request.SizeBytes}
+	if f.request.JobWeight > 1 {
+		offer.JobWeight = f.request.JobWeight
+	}
 	if payload != nil {
 		offer.Manifest = payload.Manifest()
 	}

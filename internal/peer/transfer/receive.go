@@ -52,6 +52,7 @@ func (s *Service) receiveOffer(ctx context.Context, conn net.Conn, offer *pb.Bul
 	if payload := s.acquireOffered(offer); payload != nil {
 		return payload, nil
 	}
+	owner.jobWeight = offer.JobWeight
 	if err := s.createFile(owner, offer.SizeBytes, getUploadClass(offer.SizeBytes)); err != nil {
 		return nil, err
 	}

@@ -29,6 +29,9 @@ type StageRequest struct {
 	// still be pending, and the caller must unblock it by ending the stream.
 	// Nil means that the payload is already staged on this node.
 	Source io.Reader
+	// Jobs share the admissions in proportion to their weights. A JobWeight of 0 means 1.
+	JobID     string
+	JobWeight uint32
 	// OnAdmitted, if set, is called before the first Read of Source. It must not block.
 	OnAdmitted func()
 }
@@ -133,7 +136,7 @@ func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Stage
 	if _, err := s.newFanout(request).checkQuorum(stateAccepted); err != nil {
 		return nil, err
 	}
-	admission := s.queues.newAdmission(request.SizeBytes)
+	admission := s.queues.newAdmission(request)
 	defer admission.release()
 	key := payloadKey{groupID: request.GroupID, uploadID: string(request.UploadID)}
 	if err := admission.acquire(ctx); err != nil {
@@ -161,6 +164,7 @@ func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Stage
 // writeUpload reserves space here and on a quorum, copies the chunks, and syncs the local copy.
 func (s *Service) writeUpload(owner *claim, request StageRequest, admission *admission) (_ *Staged, err error) {
 	ctx := owner.ctx
+	owner.jobWeight = request.JobWeight
 	if err := s.createFile(owner, request.SizeBytes, getUploadClass(request.SizeBytes)); err != nil {
 		return nil, err
 	}

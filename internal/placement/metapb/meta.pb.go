@@ -451,7 +451,9 @@ type Mutation struct {
 	// Appended to the earlier ones.
 	GroupIdRanges []*api.GroupIDRange `protobuf:"bytes,30,rep,name=group_id_ranges,json=groupIdRanges,proto3" json:"group_id_ranges,omitempty"`
 	// Added to sidelog.v1.GroupIDHistory.lost_group_ids. Requires cluster version 5.
-	LostGroupIds  []uint64 `protobuf:"varint,31,rep,packed,name=lost_group_ids,json=lostGroupIds,proto3" json:"lost_group_ids,omitempty"`
+	LostGroupIds []uint64 `protobuf:"varint,31,rep,packed,name=lost_group_ids,json=lostGroupIds,proto3" json:"lost_group_ids,omitempty"`
+	// Replaces those of a lower version. Requires cluster version 5.
+	JobSettings   *pb.JobSettings `protobuf:"bytes,45,opt,name=job_settings,json=jobSettings,proto3" json:"job_settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +561,13 @@ func (x *Mutation) GetGroupIdRanges() []*api.GroupIDRange {
 func (x *Mutation) GetLostGroupIds() []uint64 {
 	if x != nil {
 		return x.LostGroupIds
+	}
+	return nil
+}
+
+func (x *Mutation) GetJobSettings() *pb.JobSettings {
+	if x != nil {
+		return x.JobSettings
 	}
 	return nil
 }
@@ -1253,8 +1262,12 @@ type ReportRequest struct {
 	ReplacedGroupIds []uint64 `protobuf:"varint,20,rep,packed,name=replaced_group_ids,json=replacedGroupIds,proto3" json:"replaced_group_ids,omitempty"`
 	// Whether the former stores hold each of the previous response's unread_group_ids. Empty until the node has scanned them.
 	FormerGroupPresence map[uint64]bool `protobuf:"bytes,40,rep,name=former_group_presence,json=formerGroupPresence,proto3" json:"former_group_presence,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The JobSettings.version that the node enforces, or 0 while a stopped job has an unanswered append.
+	JobVersion uint64 `protobuf:"varint,45,opt,name=job_version,json=jobVersion,proto3" json:"job_version,omitempty"`
+	// Only in a session's first request.
+	JobSettings   *pb.JobSettings `protobuf:"bytes,46,opt,name=job_settings,json=jobSettings,proto3" json:"job_settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportRequest) Reset() {
@@ -1385,6 +1398,20 @@ func (x *ReportRequest) GetFormerGroupPresence() map[uint64]bool {
 	return nil
 }
 
+func (x *ReportRequest) GetJobVersion() uint64 {
+	if x != nil {
+		return x.JobVersion
+	}
+	return 0
+}
+
+func (x *ReportRequest) GetJobSettings() *pb.JobSettings {
+	if x != nil {
+		return x.JobSettings
+	}
+	return nil
+}
+
 // Discard permits a node to delete the files of a former store.
 type Discard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1468,7 +1495,9 @@ type ReportResponse struct {
 	// A group may lack a voter because the store has not got its replica yet, or has replaced a store that had one.
 	MayLackReplicas bool `protobuf:"varint,41,opt,name=may_lack_replicas,json=mayLackReplicas,proto3" json:"may_lack_replicas,omitempty"`
 	// The stores at the request's awaited addresses that an operator has declared lost.
-	LostStoreIds  []uint64 `protobuf:"fixed64,50,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
+	LostStoreIds []uint64 `protobuf:"fixed64,50,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
+	// Absent if the request has its version.
+	JobSettings   *pb.JobSettings `protobuf:"bytes,45,opt,name=job_settings,json=jobSettings,proto3" json:"job_settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1625,6 +1654,13 @@ func (x *ReportResponse) GetMayLackReplicas() bool {
 func (x *ReportResponse) GetLostStoreIds() []uint64 {
 	if x != nil {
 		return x.LostStoreIds
+	}
+	return nil
+}
+
+func (x *ReportResponse) GetJobSettings() *pb.JobSettings {
+	if x != nil {
+		return x.JobSettings
 	}
 	return nil
 }
@@ -2609,7 +2645,9 @@ type SurveyRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	// If nonzero, asks for SurveyResponse.group alone.
-	GroupId       uint64 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	GroupId uint64 `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// Asks for SurveyResponse.jobs alone.
+	JobsOnly      bool `protobuf:"varint,45,opt,name=jobs_only,json=jobsOnly,proto3" json:"jobs_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2658,19 +2696,132 @@ func (x *SurveyRequest) GetGroupId() uint64 {
 	return 0
 }
 
+func (x *SurveyRequest) GetJobsOnly() bool {
+	if x != nil {
+		return x.JobsOnly
+	}
+	return false
+}
+
+type ReserveJobBytesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Setting       *api.Job               `protobuf:"bytes,2,opt,name=setting,proto3" json:"setting,omitempty"`
+	SizeBytes     uint64                 `protobuf:"varint,3,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveJobBytesRequest) Reset() {
+	*x = ReserveJobBytesRequest{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveJobBytesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveJobBytesRequest) ProtoMessage() {}
+
+func (x *ReserveJobBytesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveJobBytesRequest.ProtoReflect.Descriptor instead.
+func (*ReserveJobBytesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ReserveJobBytesRequest) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *ReserveJobBytesRequest) GetSetting() *api.Job {
+	if x != nil {
+		return x.Setting
+	}
+	return nil
+}
+
+func (x *ReserveJobBytesRequest) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+type ReserveJobBytesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DelayNs       int64                  `protobuf:"varint,1,opt,name=delay_ns,json=delayNs,proto3" json:"delay_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveJobBytesResponse) Reset() {
+	*x = ReserveJobBytesResponse{}
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveJobBytesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveJobBytesResponse) ProtoMessage() {}
+
+func (x *ReserveJobBytesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveJobBytesResponse.ProtoReflect.Descriptor instead.
+func (*ReserveJobBytesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ReserveJobBytesResponse) GetDelayNs() int64 {
+	if x != nil {
+		return x.DelayNs
+	}
+	return 0
+}
+
 type SurveyResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Status   *api.NodeStatus        `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
 	Overview *api.Overview          `protobuf:"bytes,2,opt,name=overview,proto3" json:"overview,omitempty"`
 	// Its replicas are the lagging ones.
-	Group         *api.GroupOverview `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	Group *api.GroupOverview `protobuf:"bytes,3,opt,name=group,proto3" json:"group,omitempty"`
+	// The node's part of each job, without settings.
+	Jobs          []*api.Job `protobuf:"bytes,45,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2833,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[29]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2846,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{29}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SurveyResponse) GetStatus() *api.NodeStatus {
@@ -2719,6 +2870,13 @@ func (x *SurveyResponse) GetGroup() *api.GroupOverview {
 	return nil
 }
 
+func (x *SurveyResponse) GetJobs() []*api.Job {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 type CollectOverviewRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
@@ -2729,7 +2887,7 @@ type CollectOverviewRequest struct {
 
 func (x *CollectOverviewRequest) Reset() {
 	*x = CollectOverviewRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2899,7 @@ func (x *CollectOverviewRequest) String() string {
 func (*CollectOverviewRequest) ProtoMessage() {}
 
 func (x *CollectOverviewRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[30]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2912,7 @@ func (x *CollectOverviewRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectOverviewRequest.ProtoReflect.Descriptor instead.
 func (*CollectOverviewRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{30}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CollectOverviewRequest) GetRecipient() *Recipient {
@@ -2782,7 +2940,7 @@ type ListReplicasResponse struct {
 
 func (x *ListReplicasResponse) Reset() {
 	*x = ListReplicasResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2794,7 +2952,7 @@ func (x *ListReplicasResponse) String() string {
 func (*ListReplicasResponse) ProtoMessage() {}
 
 func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[31]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2807,7 +2965,7 @@ func (x *ListReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ListReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{31}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListReplicasResponse) GetReplicas() []*pb.ReplicaSummary {
@@ -2835,7 +2993,7 @@ type IndexRange struct {
 
 func (x *IndexRange) Reset() {
 	*x = IndexRange{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +3005,7 @@ func (x *IndexRange) String() string {
 func (*IndexRange) ProtoMessage() {}
 
 func (x *IndexRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[32]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +3018,7 @@ func (x *IndexRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRange.ProtoReflect.Descriptor instead.
 func (*IndexRange) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{32}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *IndexRange) GetGroupId() uint64 {
@@ -2896,7 +3054,7 @@ type CheckReplicasRequest struct {
 
 func (x *CheckReplicasRequest) Reset() {
 	*x = CheckReplicasRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3066,7 @@ func (x *CheckReplicasRequest) String() string {
 func (*CheckReplicasRequest) ProtoMessage() {}
 
 func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[33]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3079,7 @@ func (x *CheckReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CheckReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{33}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CheckReplicasRequest) GetRecipient() *Recipient {
@@ -2955,7 +3113,7 @@ type CheckResult struct {
 
 func (x *CheckResult) Reset() {
 	*x = CheckResult{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3125,7 @@ func (x *CheckResult) String() string {
 func (*CheckResult) ProtoMessage() {}
 
 func (x *CheckResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[34]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3138,7 @@ func (x *CheckResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResult.ProtoReflect.Descriptor instead.
 func (*CheckResult) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{34}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CheckResult) GetError() *api.Error {
@@ -3007,7 +3165,7 @@ type CheckReplicasResponse struct {
 
 func (x *CheckReplicasResponse) Reset() {
 	*x = CheckReplicasResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3019,7 +3177,7 @@ func (x *CheckReplicasResponse) String() string {
 func (*CheckReplicasResponse) ProtoMessage() {}
 
 func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[35]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3032,7 +3190,7 @@ func (x *CheckReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckReplicasResponse.ProtoReflect.Descriptor instead.
 func (*CheckReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{35}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CheckReplicasResponse) GetResults() []*CheckResult {
@@ -3051,7 +3209,7 @@ type FindOrphansResponse struct {
 
 func (x *FindOrphansResponse) Reset() {
 	*x = FindOrphansResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3221,7 @@ func (x *FindOrphansResponse) String() string {
 func (*FindOrphansResponse) ProtoMessage() {}
 
 func (x *FindOrphansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[36]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3234,7 @@ func (x *FindOrphansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindOrphansResponse.ProtoReflect.Descriptor instead.
 func (*FindOrphansResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{36}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FindOrphansResponse) GetFileNames() []string {
@@ -3096,7 +3254,7 @@ type RevokeNamesRequest struct {
 
 func (x *RevokeNamesRequest) Reset() {
 	*x = RevokeNamesRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3266,7 @@ func (x *RevokeNamesRequest) String() string {
 func (*RevokeNamesRequest) ProtoMessage() {}
 
 func (x *RevokeNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[37]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3279,7 @@ func (x *RevokeNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNamesRequest.ProtoReflect.Descriptor instead.
 func (*RevokeNamesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{37}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokeNamesRequest) GetRecipient() *Recipient {
@@ -3146,7 +3304,7 @@ type RevokeNamesResponse struct {
 
 func (x *RevokeNamesResponse) Reset() {
 	*x = RevokeNamesResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3316,7 @@ func (x *RevokeNamesResponse) String() string {
 func (*RevokeNamesResponse) ProtoMessage() {}
 
 func (x *RevokeNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[38]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3329,7 @@ func (x *RevokeNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeNamesResponse.ProtoReflect.Descriptor instead.
 func (*RevokeNamesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{38}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{40}
 }
 
 type ReadCopyRequest struct {
@@ -3184,7 +3342,7 @@ type ReadCopyRequest struct {
 
 func (x *ReadCopyRequest) Reset() {
 	*x = ReadCopyRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3354,7 @@ func (x *ReadCopyRequest) String() string {
 func (*ReadCopyRequest) ProtoMessage() {}
 
 func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[39]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3367,7 @@ func (x *ReadCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCopyRequest.ProtoReflect.Descriptor instead.
 func (*ReadCopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{39}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReadCopyRequest) GetRecipient() *Recipient {
@@ -3239,7 +3397,7 @@ type FormerGroups struct {
 
 func (x *FormerGroups) Reset() {
 	*x = FormerGroups{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[40]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3251,7 +3409,7 @@ func (x *FormerGroups) String() string {
 func (*FormerGroups) ProtoMessage() {}
 
 func (x *FormerGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[40]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3264,7 +3422,7 @@ func (x *FormerGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGroups.ProtoReflect.Descriptor instead.
 func (*FormerGroups) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{40}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FormerGroups) GetGroups() []*pb.Descriptor {
@@ -3296,7 +3454,7 @@ type AdoptGroupsResponse struct {
 
 func (x *AdoptGroupsResponse) Reset() {
 	*x = AdoptGroupsResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[41]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3308,7 +3466,7 @@ func (x *AdoptGroupsResponse) String() string {
 func (*AdoptGroupsResponse) ProtoMessage() {}
 
 func (x *AdoptGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[41]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3321,7 +3479,7 @@ func (x *AdoptGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdoptGroupsResponse.ProtoReflect.Descriptor instead.
 func (*AdoptGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{41}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{43}
 }
 
 type RecoverReplicaRequest struct {
@@ -3336,7 +3494,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[42]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3506,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[42]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3519,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{42}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RecoverReplicaRequest) GetRecipient() *Recipient {
@@ -3398,7 +3556,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[43]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3568,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[43]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3423,7 +3581,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{43}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Recovery) GetClusterId() uint64 {
@@ -3459,7 +3617,7 @@ type RecoveryState struct {
 
 func (x *RecoveryState) Reset() {
 	*x = RecoveryState{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[44]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3629,7 @@ func (x *RecoveryState) String() string {
 func (*RecoveryState) ProtoMessage() {}
 
 func (x *RecoveryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[44]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3642,7 @@ func (x *RecoveryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryState.ProtoReflect.Descriptor instead.
 func (*RecoveryState) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{44}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecoveryState) GetIsRunning() bool {
@@ -3511,7 +3669,7 @@ type FenceReplicaRequest struct {
 
 func (x *FenceReplicaRequest) Reset() {
 	*x = FenceReplicaRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[45]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3523,7 +3681,7 @@ func (x *FenceReplicaRequest) String() string {
 func (*FenceReplicaRequest) ProtoMessage() {}
 
 func (x *FenceReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[45]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3536,7 +3694,7 @@ func (x *FenceReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceReplicaRequest.ProtoReflect.Descriptor instead.
 func (*FenceReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{45}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FenceReplicaRequest) GetRecipient() *Recipient {
@@ -3565,7 +3723,7 @@ type FenceReplicaResponse struct {
 
 func (x *FenceReplicaResponse) Reset() {
 	*x = FenceReplicaResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[46]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3577,7 +3735,7 @@ func (x *FenceReplicaResponse) String() string {
 func (*FenceReplicaResponse) ProtoMessage() {}
 
 func (x *FenceReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[46]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3590,7 +3748,7 @@ func (x *FenceReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceReplicaResponse.ProtoReflect.Descriptor instead.
 func (*FenceReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{46}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FenceReplicaResponse) GetReplica() *pb.ReplicaSummary {
@@ -3617,7 +3775,7 @@ type CountReachableStoresRequest struct {
 
 func (x *CountReachableStoresRequest) Reset() {
 	*x = CountReachableStoresRequest{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[47]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3629,7 +3787,7 @@ func (x *CountReachableStoresRequest) String() string {
 func (*CountReachableStoresRequest) ProtoMessage() {}
 
 func (x *CountReachableStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[47]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3642,7 +3800,7 @@ func (x *CountReachableStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountReachableStoresRequest.ProtoReflect.Descriptor instead.
 func (*CountReachableStoresRequest) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{47}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *CountReachableStoresRequest) GetRecipient() *Recipient {
@@ -3668,7 +3826,7 @@ type CountReachableStoresResponse struct {
 
 func (x *CountReachableStoresResponse) Reset() {
 	*x = CountReachableStoresResponse{}
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[48]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3838,7 @@ func (x *CountReachableStoresResponse) String() string {
 func (*CountReachableStoresResponse) ProtoMessage() {}
 
 func (x *CountReachableStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_placement_metapb_meta_proto_msgTypes[48]
+	mi := &file_internal_placement_metapb_meta_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3851,7 @@ func (x *CountReachableStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountReachableStoresResponse.ProtoReflect.Descriptor instead.
 func (*CountReachableStoresResponse) Descriptor() ([]byte, []int) {
-	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{48}
+	return file_internal_placement_metapb_meta_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *CountReachableStoresResponse) GetStoreCount() uint32 {
@@ -3707,7 +3865,7 @@ var File_internal_placement_metapb_meta_proto protoreflect.FileDescriptor
 
 const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\n" +
-	"$internal/placement/metapb/meta.proto\x12\x10sidelog.internal\x1a\x11api/cluster.proto\x1a\x0fapi/error.proto\x1a\rapi/log.proto\x1a\x12api/overview.proto\x1a\x1ainternal/pb/recovery.proto\x1a\x19internal/pb/storage.proto\"\x84\x02\n" +
+	"$internal/placement/metapb/meta.proto\x12\x10sidelog.internal\x1a\x11api/cluster.proto\x1a\x0fapi/error.proto\x1a\rapi/job.proto\x1a\rapi/log.proto\x1a\x12api/overview.proto\x1a\x1ainternal/pb/recovery.proto\x1a\x19internal/pb/storage.proto\"\x84\x02\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3737,7 +3895,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x10committed_offset\x18\x04 \x01(\x04R\x0fcommittedOffset\x12(\n" +
 	"\x10merged_store_ids\x18\x05 \x03(\x06R\x0emergedStoreIds\x124\n" +
 	"\x06config\x18\x06 \x01(\v2\x1c.sidelog.internal.DescriptorR\x06config\x12!\n" +
-	"\ffirst_offset\x18\b \x01(\x04R\vfirstOffsetJ\x04\b\a\x10\b\"\xd3\x04\n" +
+	"\ffirst_offset\x18\b \x01(\x04R\vfirstOffsetJ\x04\b\a\x10\b\"\x95\x05\n" +
 	"\bMutation\x12/\n" +
 	"\x06stores\x18\x01 \x03(\v2\x17.sidelog.internal.StoreR\x06stores\x12*\n" +
 	"\x11deleted_group_ids\x18\x02 \x03(\x04R\x0fdeletedGroupIds\x12/\n" +
@@ -3749,7 +3907,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x14revoked_certificates\x18\b \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x12B\n" +
 	"\fverification\x18\t \x01(\v2\x1e.sidelog.internal.VerificationR\fverification\x12@\n" +
 	"\x0fgroup_id_ranges\x18\x1e \x03(\v2\x18.sidelog.v1.GroupIDRangeR\rgroupIdRanges\x12$\n" +
-	"\x0elost_group_ids\x18\x1f \x03(\x04R\flostGroupIds\"\xf7\x01\n" +
+	"\x0elost_group_ids\x18\x1f \x03(\x04R\flostGroupIds\x12@\n" +
+	"\fjob_settings\x18- \x01(\v2\x1d.sidelog.internal.JobSettingsR\vjobSettings\"\xf7\x01\n" +
 	"\fVerification\x12\x1b\n" +
 	"\trun_count\x18\x01 \x01(\x04R\brunCount\x12)\n" +
 	"\x11last_time_unix_ms\x18\x02 \x01(\x03R\x0elastTimeUnixMs\x12\x1f\n" +
@@ -3820,7 +3979,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12$\n" +
 	"\vrecord_rate\x18\x03 \x01(\x04H\x00R\n" +
 	"recordRate\x88\x01\x01B\x0e\n" +
-	"\f_record_rate\"\xad\x06\n" +
+	"\f_record_rate\"\x90\a\n" +
 	"\rReportRequest\x12.\n" +
 	"\x06status\x18\x01 \x01(\v2\x16.sidelog.v1.NodeStatusR\x06status\x12\x1d\n" +
 	"\n" +
@@ -3838,13 +3997,16 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x19revoked_certificate_count\x18\v \x01(\rR\x17revokedCertificateCount\x12B\n" +
 	"\x11default_retention\x18\f \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\x12,\n" +
 	"\x12replaced_group_ids\x18\x14 \x03(\x04R\x10replacedGroupIds\x12l\n" +
-	"\x15former_group_presence\x18( \x03(\v28.sidelog.internal.ReportRequest.FormerGroupPresenceEntryR\x13formerGroupPresence\x1aF\n" +
+	"\x15former_group_presence\x18( \x03(\v28.sidelog.internal.ReportRequest.FormerGroupPresenceEntryR\x13formerGroupPresence\x12\x1f\n" +
+	"\vjob_version\x18- \x01(\x04R\n" +
+	"jobVersion\x12@\n" +
+	"\fjob_settings\x18. \x01(\v2\x1d.sidelog.internal.JobSettingsR\vjobSettings\x1aF\n" +
 	"\x18FormerGroupPresenceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
-	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xb2\a\n" +
+	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xf4\a\n" +
 	"\x0eReportResponse\x12'\n" +
 	"\x0fsession_expired\x18\x01 \x01(\bR\x0esessionExpired\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12+\n" +
@@ -3864,7 +4026,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\rnext_group_id\x18\x1e \x01(\x04R\vnextGroupId\x12(\n" +
 	"\x10unread_group_ids\x18( \x03(\x04R\x0eunreadGroupIds\x12*\n" +
 	"\x11may_lack_replicas\x18) \x01(\bR\x0fmayLackReplicas\x12$\n" +
-	"\x0elost_store_ids\x182 \x03(\x06R\flostStoreIds\x1a<\n" +
+	"\x0elost_store_ids\x182 \x03(\x06R\flostStoreIds\x12@\n" +
+	"\fjob_settings\x18- \x01(\v2\x1d.sidelog.internal.JobSettingsR\vjobSettings\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc0\x04\n" +
@@ -3970,14 +4133,24 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x0eomit_followers\x18\x03 \x01(\bR\romitFollowers\x12\x19\n" +
 	"\bgroup_id\x18\x04 \x01(\x04R\agroupId\x12$\n" +
 	"\x0efirst_group_id\x18< \x01(\x04R\ffirstGroupId\x12\"\n" +
-	"\rlast_group_id\x18= \x01(\x04R\vlastGroupId\"e\n" +
+	"\rlast_group_id\x18= \x01(\x04R\vlastGroupId\"\x82\x01\n" +
 	"\rSurveyRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x19\n" +
-	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\"\xa3\x01\n" +
+	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1b\n" +
+	"\tjobs_only\x18- \x01(\bR\bjobsOnly\"\x81\x01\n" +
+	"\x16ReserveJobBytesRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12)\n" +
+	"\asetting\x18\x02 \x01(\v2\x0f.sidelog.v1.JobR\asetting\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"4\n" +
+	"\x17ReserveJobBytesResponse\x12\x19\n" +
+	"\bdelay_ns\x18\x01 \x01(\x03R\adelayNs\"\xc8\x01\n" +
 	"\x0eSurveyResponse\x12.\n" +
 	"\x06status\x18\x01 \x01(\v2\x16.sidelog.v1.NodeStatusR\x06status\x120\n" +
 	"\boverview\x18\x02 \x01(\v2\x14.sidelog.v1.OverviewR\boverview\x12/\n" +
-	"\x05group\x18\x03 \x01(\v2\x19.sidelog.v1.GroupOverviewR\x05group\"q\n" +
+	"\x05group\x18\x03 \x01(\v2\x19.sidelog.v1.GroupOverviewR\x05group\x12#\n" +
+	"\x04jobs\x18- \x03(\v2\x0f.sidelog.v1.JobR\x04jobs\"q\n" +
 	"\x16CollectOverviewRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x1c\n" +
 	"\n" +
@@ -4045,7 +4218,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\"?\n" +
 	"\x1cCountReachableStoresResponse\x12\x1f\n" +
 	"\vstore_count\x18\x01 \x01(\rR\n" +
-	"storeCount2\xd1\r\n" +
+	"storeCount2\xb9\x0e\n" +
 	"\x04Peer\x12C\n" +
 	"\x05Probe\x12\x1e.sidelog.internal.ProbeRequest\x1a\x1a.sidelog.internal.Identity\x12u\n" +
 	"\x14CountReachableStores\x12-.sidelog.internal.CountReachableStoresRequest\x1a..sidelog.internal.CountReachableStoresResponse\x12c\n" +
@@ -4066,7 +4239,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x10GetRecoveryState\x12\x1a.sidelog.internal.Recovery\x1a\x1f.sidelog.internal.RecoveryState\x12M\n" +
 	"\bReadCopy\x12!.sidelog.internal.ReadCopyRequest\x1a\x1e.sidelog.internal.CopyResponse\x12O\n" +
 	"\x10ListFormerGroups\x12\x1b.sidelog.internal.Recipient\x1a\x1e.sidelog.internal.FormerGroups\x12T\n" +
-	"\vAdoptGroups\x12\x1e.sidelog.internal.FormerGroups\x1a%.sidelog.internal.AdoptGroupsResponse\x12Z\n" +
+	"\vAdoptGroups\x12\x1e.sidelog.internal.FormerGroups\x1a%.sidelog.internal.AdoptGroupsResponse\x12f\n" +
+	"\x0fReserveJobBytes\x12(.sidelog.internal.ReserveJobBytesRequest\x1a).sidelog.internal.ReserveJobBytesResponse\x12Z\n" +
 	"\vRevokeNames\x12$.sidelog.internal.RevokeNamesRequest\x1a%.sidelog.internal.RevokeNamesResponseB6Z4github.com/milvale/sidelog/internal/placement/metapbb\x06proto3"
 
 var (
@@ -4082,7 +4256,7 @@ func file_internal_placement_metapb_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_placement_metapb_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_internal_placement_metapb_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(Action_Kind)(0),                     // 0: sidelog.internal.Action.Kind
 	(*Store)(nil),                        // 1: sidelog.internal.Store
@@ -4114,176 +4288,187 @@ var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(*ResolveLocallyRequest)(nil),        // 27: sidelog.internal.ResolveLocallyRequest
 	(*ListReplicasRequest)(nil),          // 28: sidelog.internal.ListReplicasRequest
 	(*SurveyRequest)(nil),                // 29: sidelog.internal.SurveyRequest
-	(*SurveyResponse)(nil),               // 30: sidelog.internal.SurveyResponse
-	(*CollectOverviewRequest)(nil),       // 31: sidelog.internal.CollectOverviewRequest
-	(*ListReplicasResponse)(nil),         // 32: sidelog.internal.ListReplicasResponse
-	(*IndexRange)(nil),                   // 33: sidelog.internal.IndexRange
-	(*CheckReplicasRequest)(nil),         // 34: sidelog.internal.CheckReplicasRequest
-	(*CheckResult)(nil),                  // 35: sidelog.internal.CheckResult
-	(*CheckReplicasResponse)(nil),        // 36: sidelog.internal.CheckReplicasResponse
-	(*FindOrphansResponse)(nil),          // 37: sidelog.internal.FindOrphansResponse
-	(*RevokeNamesRequest)(nil),           // 38: sidelog.internal.RevokeNamesRequest
-	(*RevokeNamesResponse)(nil),          // 39: sidelog.internal.RevokeNamesResponse
-	(*ReadCopyRequest)(nil),              // 40: sidelog.internal.ReadCopyRequest
-	(*FormerGroups)(nil),                 // 41: sidelog.internal.FormerGroups
-	(*AdoptGroupsResponse)(nil),          // 42: sidelog.internal.AdoptGroupsResponse
-	(*RecoverReplicaRequest)(nil),        // 43: sidelog.internal.RecoverReplicaRequest
-	(*Recovery)(nil),                     // 44: sidelog.internal.Recovery
-	(*RecoveryState)(nil),                // 45: sidelog.internal.RecoveryState
-	(*FenceReplicaRequest)(nil),          // 46: sidelog.internal.FenceReplicaRequest
-	(*FenceReplicaResponse)(nil),         // 47: sidelog.internal.FenceReplicaResponse
-	(*CountReachableStoresRequest)(nil),  // 48: sidelog.internal.CountReachableStoresRequest
-	(*CountReachableStoresResponse)(nil), // 49: sidelog.internal.CountReachableStoresResponse
-	nil,                                  // 50: sidelog.internal.Identity.FounderAddressesEntry
-	nil,                                  // 51: sidelog.internal.Identity.KnownAddressesEntry
-	nil,                                  // 52: sidelog.internal.ReportRequest.FormerGroupPresenceEntry
-	nil,                                  // 53: sidelog.internal.ReportResponse.AddressesEntry
-	nil,                                  // 54: sidelog.internal.RunActionsRequest.AddressesEntry
-	nil,                                  // 55: sidelog.internal.RouteDirectory.StoresEntry
-	nil,                                  // 56: sidelog.internal.RouteDirectory.LiveStoresEntry
-	nil,                                  // 57: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	(api.NodeState)(0),                   // 58: sidelog.v1.NodeState
-	(*pb.Descriptor)(nil),                // 59: sidelog.internal.Descriptor
-	(*api.Retention)(nil),                // 60: sidelog.v1.Retention
-	(*api.RevokedCertificate)(nil),       // 61: sidelog.v1.RevokedCertificate
-	(*api.GroupIDRange)(nil),             // 62: sidelog.v1.GroupIDRange
-	(*api.VerifyResponse)(nil),           // 63: sidelog.v1.VerifyResponse
-	(*pb.ReplicaSummary)(nil),            // 64: sidelog.internal.ReplicaSummary
-	(*api.NodeStatus)(nil),               // 65: sidelog.v1.NodeStatus
-	(*api.ClusterStatus)(nil),            // 66: sidelog.v1.ClusterStatus
-	(*pb.MembershipChange)(nil),          // 67: sidelog.internal.MembershipChange
-	(*api.Error)(nil),                    // 68: sidelog.v1.Error
-	(*api.Overview)(nil),                 // 69: sidelog.v1.Overview
-	(*api.GroupOverview)(nil),            // 70: sidelog.v1.GroupOverview
-	(*pb.ReplicaCheck)(nil),              // 71: sidelog.internal.ReplicaCheck
-	(*pb.CopyRequest)(nil),               // 72: sidelog.internal.CopyRequest
-	(*pb.CloneRequest)(nil),              // 73: sidelog.internal.CloneRequest
-	(*api.Routes)(nil),                   // 74: sidelog.v1.Routes
-	(*api.RecoverGroupResponse)(nil),     // 75: sidelog.v1.RecoverGroupResponse
-	(*pb.CopyResponse)(nil),              // 76: sidelog.internal.CopyResponse
+	(*ReserveJobBytesRequest)(nil),       // 30: sidelog.internal.ReserveJobBytesRequest
+	(*ReserveJobBytesResponse)(nil),      // 31: sidelog.internal.ReserveJobBytesResponse
+	(*SurveyResponse)(nil),               // 32: sidelog.internal.SurveyResponse
+	(*CollectOverviewRequest)(nil),       // 33: sidelog.internal.CollectOverviewRequest
+	(*ListReplicasResponse)(nil),         // 34: sidelog.internal.ListReplicasResponse
+	(*IndexRange)(nil),                   // 35: sidelog.internal.IndexRange
+	(*CheckReplicasRequest)(nil),         // 36: sidelog.internal.CheckReplicasRequest
+	(*CheckResult)(nil),                  // 37: sidelog.internal.CheckResult
+	(*CheckReplicasResponse)(nil),        // 38: sidelog.internal.CheckReplicasResponse
+	(*FindOrphansResponse)(nil),          // 39: sidelog.internal.FindOrphansResponse
+	(*RevokeNamesRequest)(nil),           // 40: sidelog.internal.RevokeNamesRequest
+	(*RevokeNamesResponse)(nil),          // 41: sidelog.internal.RevokeNamesResponse
+	(*ReadCopyRequest)(nil),              // 42: sidelog.internal.ReadCopyRequest
+	(*FormerGroups)(nil),                 // 43: sidelog.internal.FormerGroups
+	(*AdoptGroupsResponse)(nil),          // 44: sidelog.internal.AdoptGroupsResponse
+	(*RecoverReplicaRequest)(nil),        // 45: sidelog.internal.RecoverReplicaRequest
+	(*Recovery)(nil),                     // 46: sidelog.internal.Recovery
+	(*RecoveryState)(nil),                // 47: sidelog.internal.RecoveryState
+	(*FenceReplicaRequest)(nil),          // 48: sidelog.internal.FenceReplicaRequest
+	(*FenceReplicaResponse)(nil),         // 49: sidelog.internal.FenceReplicaResponse
+	(*CountReachableStoresRequest)(nil),  // 50: sidelog.internal.CountReachableStoresRequest
+	(*CountReachableStoresResponse)(nil), // 51: sidelog.internal.CountReachableStoresResponse
+	nil,                                  // 52: sidelog.internal.Identity.FounderAddressesEntry
+	nil,                                  // 53: sidelog.internal.Identity.KnownAddressesEntry
+	nil,                                  // 54: sidelog.internal.ReportRequest.FormerGroupPresenceEntry
+	nil,                                  // 55: sidelog.internal.ReportResponse.AddressesEntry
+	nil,                                  // 56: sidelog.internal.RunActionsRequest.AddressesEntry
+	nil,                                  // 57: sidelog.internal.RouteDirectory.StoresEntry
+	nil,                                  // 58: sidelog.internal.RouteDirectory.LiveStoresEntry
+	nil,                                  // 59: sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	(api.NodeState)(0),                   // 60: sidelog.v1.NodeState
+	(*pb.Descriptor)(nil),                // 61: sidelog.internal.Descriptor
+	(*api.Retention)(nil),                // 62: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil),       // 63: sidelog.v1.RevokedCertificate
+	(*api.GroupIDRange)(nil),             // 64: sidelog.v1.GroupIDRange
+	(*pb.JobSettings)(nil),               // 65: sidelog.internal.JobSettings
+	(*api.VerifyResponse)(nil),           // 66: sidelog.v1.VerifyResponse
+	(*pb.ReplicaSummary)(nil),            // 67: sidelog.internal.ReplicaSummary
+	(*api.NodeStatus)(nil),               // 68: sidelog.v1.NodeStatus
+	(*api.ClusterStatus)(nil),            // 69: sidelog.v1.ClusterStatus
+	(*pb.MembershipChange)(nil),          // 70: sidelog.internal.MembershipChange
+	(*api.Error)(nil),                    // 71: sidelog.v1.Error
+	(*api.Job)(nil),                      // 72: sidelog.v1.Job
+	(*api.Overview)(nil),                 // 73: sidelog.v1.Overview
+	(*api.GroupOverview)(nil),            // 74: sidelog.v1.GroupOverview
+	(*pb.ReplicaCheck)(nil),              // 75: sidelog.internal.ReplicaCheck
+	(*pb.CopyRequest)(nil),               // 76: sidelog.internal.CopyRequest
+	(*pb.CloneRequest)(nil),              // 77: sidelog.internal.CloneRequest
+	(*api.Routes)(nil),                   // 78: sidelog.v1.Routes
+	(*api.RecoverGroupResponse)(nil),     // 79: sidelog.v1.RecoverGroupResponse
+	(*pb.CopyResponse)(nil),              // 80: sidelog.internal.CopyResponse
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
-	58, // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
-	59, // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
-	59, // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
-	3,  // 3: sidelog.internal.Group.replaced_logs:type_name -> sidelog.internal.ReplacedLog
-	59, // 4: sidelog.internal.ReplacedLog.config:type_name -> sidelog.internal.Descriptor
-	1,  // 5: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
-	2,  // 6: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
-	60, // 7: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
-	61, // 8: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	5,  // 9: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
-	62, // 10: sidelog.internal.Mutation.group_id_ranges:type_name -> sidelog.v1.GroupIDRange
-	63, // 11: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
-	6,  // 12: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
-	7,  // 13: sidelog.internal.OmitLostStoresRequest.recipient:type_name -> sidelog.internal.Recipient
-	59, // 14: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
-	50, // 15: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
-	64, // 16: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
-	51, // 17: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
-	61, // 18: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	64, // 19: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
-	65, // 20: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
-	12, // 21: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
-	61, // 22: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	60, // 23: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
-	52, // 24: sidelog.internal.ReportRequest.former_group_presence:type_name -> sidelog.internal.ReportRequest.FormerGroupPresenceEntry
-	58, // 25: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
-	53, // 26: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
-	60, // 27: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
-	14, // 28: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
-	61, // 29: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	66, // 30: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
-	0,  // 31: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
-	59, // 32: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
-	67, // 33: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
-	68, // 34: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
-	64, // 35: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 36: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
-	16, // 37: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
-	54, // 38: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
-	17, // 39: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
-	55, // 40: sidelog.internal.RouteDirectory.stores:type_name -> sidelog.internal.RouteDirectory.StoresEntry
-	56, // 41: sidelog.internal.RouteDirectory.live_stores:type_name -> sidelog.internal.RouteDirectory.LiveStoresEntry
-	21, // 42: sidelog.internal.RouteQuery.cursor:type_name -> sidelog.internal.RouteCursor
-	20, // 43: sidelog.internal.RoutePage.removed:type_name -> sidelog.internal.RouteEntry
-	20, // 44: sidelog.internal.RoutePage.entries:type_name -> sidelog.internal.RouteEntry
-	21, // 45: sidelog.internal.RoutePage.cursor:type_name -> sidelog.internal.RouteCursor
-	21, // 46: sidelog.internal.FetchRoutesRequest.cursor:type_name -> sidelog.internal.RouteCursor
-	23, // 47: sidelog.internal.FetchRoutesRequest.queries:type_name -> sidelog.internal.RouteQuery
-	21, // 48: sidelog.internal.FetchRoutesResponse.cursor:type_name -> sidelog.internal.RouteCursor
-	22, // 49: sidelog.internal.FetchRoutesResponse.directory:type_name -> sidelog.internal.RouteDirectory
-	20, // 50: sidelog.internal.FetchRoutesResponse.entries:type_name -> sidelog.internal.RouteEntry
-	24, // 51: sidelog.internal.FetchRoutesResponse.pages:type_name -> sidelog.internal.RoutePage
-	7,  // 52: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	7,  // 53: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
-	65, // 54: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
-	69, // 55: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
-	70, // 56: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
-	7,  // 57: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
-	64, // 58: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 59: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
-	33, // 60: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
-	68, // 61: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
-	71, // 62: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
-	35, // 63: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
-	7,  // 64: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
-	7,  // 65: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
-	72, // 66: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
-	59, // 67: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
-	7,  // 68: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	73, // 69: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
-	57, // 70: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
-	7,  // 71: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
-	44, // 72: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
-	64, // 73: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
-	7,  // 74: sidelog.internal.CountReachableStoresRequest.recipient:type_name -> sidelog.internal.Recipient
-	1,  // 75: sidelog.internal.RouteDirectory.StoresEntry.value:type_name -> sidelog.internal.Store
-	10, // 76: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
-	48, // 77: sidelog.internal.Peer.CountReachableStores:input_type -> sidelog.internal.CountReachableStoresRequest
-	8,  // 78: sidelog.internal.Peer.OmitLostStores:input_type -> sidelog.internal.OmitLostStoresRequest
-	11, // 79: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
-	13, // 80: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
-	18, // 81: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
-	25, // 82: sidelog.internal.Peer.FetchRoutes:input_type -> sidelog.internal.FetchRoutesRequest
-	27, // 83: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
-	28, // 84: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
-	29, // 85: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
-	31, // 86: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
-	34, // 87: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
-	7,  // 88: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
-	43, // 89: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
-	46, // 90: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
-	44, // 91: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
-	40, // 92: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
-	7,  // 93: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
-	41, // 94: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
-	38, // 95: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
-	11, // 96: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
-	49, // 97: sidelog.internal.Peer.CountReachableStores:output_type -> sidelog.internal.CountReachableStoresResponse
-	9,  // 98: sidelog.internal.Peer.OmitLostStores:output_type -> sidelog.internal.OmitLostStoresResponse
-	11, // 99: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
-	15, // 100: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
-	19, // 101: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
-	26, // 102: sidelog.internal.Peer.FetchRoutes:output_type -> sidelog.internal.FetchRoutesResponse
-	74, // 103: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
-	32, // 104: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
-	30, // 105: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
-	66, // 106: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
-	36, // 107: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
-	37, // 108: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
-	75, // 109: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
-	47, // 110: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
-	45, // 111: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
-	76, // 112: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
-	41, // 113: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
-	42, // 114: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
-	39, // 115: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
-	96, // [96:116] is the sub-list for method output_type
-	76, // [76:96] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	60,  // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
+	61,  // 1: sidelog.internal.Group.config:type_name -> sidelog.internal.Descriptor
+	61,  // 2: sidelog.internal.Group.initial_config:type_name -> sidelog.internal.Descriptor
+	3,   // 3: sidelog.internal.Group.replaced_logs:type_name -> sidelog.internal.ReplacedLog
+	61,  // 4: sidelog.internal.ReplacedLog.config:type_name -> sidelog.internal.Descriptor
+	1,   // 5: sidelog.internal.Mutation.stores:type_name -> sidelog.internal.Store
+	2,   // 6: sidelog.internal.Mutation.groups:type_name -> sidelog.internal.Group
+	62,  // 7: sidelog.internal.Mutation.default_retention:type_name -> sidelog.v1.Retention
+	63,  // 8: sidelog.internal.Mutation.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	5,   // 9: sidelog.internal.Mutation.verification:type_name -> sidelog.internal.Verification
+	64,  // 10: sidelog.internal.Mutation.group_id_ranges:type_name -> sidelog.v1.GroupIDRange
+	65,  // 11: sidelog.internal.Mutation.job_settings:type_name -> sidelog.internal.JobSettings
+	66,  // 12: sidelog.internal.Verification.last_result:type_name -> sidelog.v1.VerifyResponse
+	6,   // 13: sidelog.internal.Verification.failures:type_name -> sidelog.internal.VerificationFailure
+	7,   // 14: sidelog.internal.OmitLostStoresRequest.recipient:type_name -> sidelog.internal.Recipient
+	61,  // 15: sidelog.internal.Identity.founding_config:type_name -> sidelog.internal.Descriptor
+	52,  // 16: sidelog.internal.Identity.founder_addresses:type_name -> sidelog.internal.Identity.FounderAddressesEntry
+	67,  // 17: sidelog.internal.Identity.meta_replica:type_name -> sidelog.internal.ReplicaSummary
+	53,  // 18: sidelog.internal.Identity.known_addresses:type_name -> sidelog.internal.Identity.KnownAddressesEntry
+	63,  // 19: sidelog.internal.Identity.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	67,  // 20: sidelog.internal.ReplicaReport.replica:type_name -> sidelog.internal.ReplicaSummary
+	68,  // 21: sidelog.internal.ReportRequest.status:type_name -> sidelog.v1.NodeStatus
+	12,  // 22: sidelog.internal.ReportRequest.replicas:type_name -> sidelog.internal.ReplicaReport
+	63,  // 23: sidelog.internal.ReportRequest.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	62,  // 24: sidelog.internal.ReportRequest.default_retention:type_name -> sidelog.v1.Retention
+	54,  // 25: sidelog.internal.ReportRequest.former_group_presence:type_name -> sidelog.internal.ReportRequest.FormerGroupPresenceEntry
+	65,  // 26: sidelog.internal.ReportRequest.job_settings:type_name -> sidelog.internal.JobSettings
+	60,  // 27: sidelog.internal.ReportResponse.state:type_name -> sidelog.v1.NodeState
+	55,  // 28: sidelog.internal.ReportResponse.addresses:type_name -> sidelog.internal.ReportResponse.AddressesEntry
+	62,  // 29: sidelog.internal.ReportResponse.default_retention:type_name -> sidelog.v1.Retention
+	14,  // 30: sidelog.internal.ReportResponse.discards:type_name -> sidelog.internal.Discard
+	63,  // 31: sidelog.internal.ReportResponse.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	69,  // 32: sidelog.internal.ReportResponse.health:type_name -> sidelog.v1.ClusterStatus
+	65,  // 33: sidelog.internal.ReportResponse.job_settings:type_name -> sidelog.internal.JobSettings
+	0,   // 34: sidelog.internal.Action.kind:type_name -> sidelog.internal.Action.Kind
+	61,  // 35: sidelog.internal.Action.config:type_name -> sidelog.internal.Descriptor
+	70,  // 36: sidelog.internal.Action.change:type_name -> sidelog.internal.MembershipChange
+	71,  // 37: sidelog.internal.ActionResult.error:type_name -> sidelog.v1.Error
+	67,  // 38: sidelog.internal.ActionResult.replica:type_name -> sidelog.internal.ReplicaSummary
+	7,   // 39: sidelog.internal.RunActionsRequest.recipient:type_name -> sidelog.internal.Recipient
+	16,  // 40: sidelog.internal.RunActionsRequest.actions:type_name -> sidelog.internal.Action
+	56,  // 41: sidelog.internal.RunActionsRequest.addresses:type_name -> sidelog.internal.RunActionsRequest.AddressesEntry
+	17,  // 42: sidelog.internal.RunActionsResponse.results:type_name -> sidelog.internal.ActionResult
+	57,  // 43: sidelog.internal.RouteDirectory.stores:type_name -> sidelog.internal.RouteDirectory.StoresEntry
+	58,  // 44: sidelog.internal.RouteDirectory.live_stores:type_name -> sidelog.internal.RouteDirectory.LiveStoresEntry
+	21,  // 45: sidelog.internal.RouteQuery.cursor:type_name -> sidelog.internal.RouteCursor
+	20,  // 46: sidelog.internal.RoutePage.removed:type_name -> sidelog.internal.RouteEntry
+	20,  // 47: sidelog.internal.RoutePage.entries:type_name -> sidelog.internal.RouteEntry
+	21,  // 48: sidelog.internal.RoutePage.cursor:type_name -> sidelog.internal.RouteCursor
+	21,  // 49: sidelog.internal.FetchRoutesRequest.cursor:type_name -> sidelog.internal.RouteCursor
+	23,  // 50: sidelog.internal.FetchRoutesRequest.queries:type_name -> sidelog.internal.RouteQuery
+	21,  // 51: sidelog.internal.FetchRoutesResponse.cursor:type_name -> sidelog.internal.RouteCursor
+	22,  // 52: sidelog.internal.FetchRoutesResponse.directory:type_name -> sidelog.internal.RouteDirectory
+	20,  // 53: sidelog.internal.FetchRoutesResponse.entries:type_name -> sidelog.internal.RouteEntry
+	24,  // 54: sidelog.internal.FetchRoutesResponse.pages:type_name -> sidelog.internal.RoutePage
+	7,   // 55: sidelog.internal.ListReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,   // 56: sidelog.internal.SurveyRequest.recipient:type_name -> sidelog.internal.Recipient
+	72,  // 57: sidelog.internal.ReserveJobBytesRequest.setting:type_name -> sidelog.v1.Job
+	68,  // 58: sidelog.internal.SurveyResponse.status:type_name -> sidelog.v1.NodeStatus
+	73,  // 59: sidelog.internal.SurveyResponse.overview:type_name -> sidelog.v1.Overview
+	74,  // 60: sidelog.internal.SurveyResponse.group:type_name -> sidelog.v1.GroupOverview
+	72,  // 61: sidelog.internal.SurveyResponse.jobs:type_name -> sidelog.v1.Job
+	7,   // 62: sidelog.internal.CollectOverviewRequest.recipient:type_name -> sidelog.internal.Recipient
+	67,  // 63: sidelog.internal.ListReplicasResponse.replicas:type_name -> sidelog.internal.ReplicaSummary
+	7,   // 64: sidelog.internal.CheckReplicasRequest.recipient:type_name -> sidelog.internal.Recipient
+	35,  // 65: sidelog.internal.CheckReplicasRequest.ranges:type_name -> sidelog.internal.IndexRange
+	71,  // 66: sidelog.internal.CheckResult.error:type_name -> sidelog.v1.Error
+	75,  // 67: sidelog.internal.CheckResult.check:type_name -> sidelog.internal.ReplicaCheck
+	37,  // 68: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
+	7,   // 69: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
+	7,   // 70: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
+	76,  // 71: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
+	61,  // 72: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
+	7,   // 73: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	77,  // 74: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
+	59,  // 75: sidelog.internal.RecoverReplicaRequest.source_addresses:type_name -> sidelog.internal.RecoverReplicaRequest.SourceAddressesEntry
+	7,   // 76: sidelog.internal.FenceReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
+	46,  // 77: sidelog.internal.FenceReplicaRequest.recovery:type_name -> sidelog.internal.Recovery
+	67,  // 78: sidelog.internal.FenceReplicaResponse.replica:type_name -> sidelog.internal.ReplicaSummary
+	7,   // 79: sidelog.internal.CountReachableStoresRequest.recipient:type_name -> sidelog.internal.Recipient
+	1,   // 80: sidelog.internal.RouteDirectory.StoresEntry.value:type_name -> sidelog.internal.Store
+	10,  // 81: sidelog.internal.Peer.Probe:input_type -> sidelog.internal.ProbeRequest
+	50,  // 82: sidelog.internal.Peer.CountReachableStores:input_type -> sidelog.internal.CountReachableStoresRequest
+	8,   // 83: sidelog.internal.Peer.OmitLostStores:input_type -> sidelog.internal.OmitLostStoresRequest
+	11,  // 84: sidelog.internal.Peer.Adopt:input_type -> sidelog.internal.Identity
+	13,  // 85: sidelog.internal.Peer.Report:input_type -> sidelog.internal.ReportRequest
+	18,  // 86: sidelog.internal.Peer.RunActions:input_type -> sidelog.internal.RunActionsRequest
+	25,  // 87: sidelog.internal.Peer.FetchRoutes:input_type -> sidelog.internal.FetchRoutesRequest
+	27,  // 88: sidelog.internal.Peer.ResolveLocally:input_type -> sidelog.internal.ResolveLocallyRequest
+	28,  // 89: sidelog.internal.Peer.ListReplicas:input_type -> sidelog.internal.ListReplicasRequest
+	29,  // 90: sidelog.internal.Peer.Survey:input_type -> sidelog.internal.SurveyRequest
+	33,  // 91: sidelog.internal.Peer.CollectOverview:input_type -> sidelog.internal.CollectOverviewRequest
+	36,  // 92: sidelog.internal.Peer.CheckReplicas:input_type -> sidelog.internal.CheckReplicasRequest
+	7,   // 93: sidelog.internal.Peer.FindOrphans:input_type -> sidelog.internal.Recipient
+	45,  // 94: sidelog.internal.Peer.RecoverReplica:input_type -> sidelog.internal.RecoverReplicaRequest
+	48,  // 95: sidelog.internal.Peer.FenceReplica:input_type -> sidelog.internal.FenceReplicaRequest
+	46,  // 96: sidelog.internal.Peer.GetRecoveryState:input_type -> sidelog.internal.Recovery
+	42,  // 97: sidelog.internal.Peer.ReadCopy:input_type -> sidelog.internal.ReadCopyRequest
+	7,   // 98: sidelog.internal.Peer.ListFormerGroups:input_type -> sidelog.internal.Recipient
+	43,  // 99: sidelog.internal.Peer.AdoptGroups:input_type -> sidelog.internal.FormerGroups
+	30,  // 100: sidelog.internal.Peer.ReserveJobBytes:input_type -> sidelog.internal.ReserveJobBytesRequest
+	40,  // 101: sidelog.internal.Peer.RevokeNames:input_type -> sidelog.internal.RevokeNamesRequest
+	11,  // 102: sidelog.internal.Peer.Probe:output_type -> sidelog.internal.Identity
+	51,  // 103: sidelog.internal.Peer.CountReachableStores:output_type -> sidelog.internal.CountReachableStoresResponse
+	9,   // 104: sidelog.internal.Peer.OmitLostStores:output_type -> sidelog.internal.OmitLostStoresResponse
+	11,  // 105: sidelog.internal.Peer.Adopt:output_type -> sidelog.internal.Identity
+	15,  // 106: sidelog.internal.Peer.Report:output_type -> sidelog.internal.ReportResponse
+	19,  // 107: sidelog.internal.Peer.RunActions:output_type -> sidelog.internal.RunActionsResponse
+	26,  // 108: sidelog.internal.Peer.FetchRoutes:output_type -> sidelog.internal.FetchRoutesResponse
+	78,  // 109: sidelog.internal.Peer.ResolveLocally:output_type -> sidelog.v1.Routes
+	34,  // 110: sidelog.internal.Peer.ListReplicas:output_type -> sidelog.internal.ListReplicasResponse
+	32,  // 111: sidelog.internal.Peer.Survey:output_type -> sidelog.internal.SurveyResponse
+	69,  // 112: sidelog.internal.Peer.CollectOverview:output_type -> sidelog.v1.ClusterStatus
+	38,  // 113: sidelog.internal.Peer.CheckReplicas:output_type -> sidelog.internal.CheckReplicasResponse
+	39,  // 114: sidelog.internal.Peer.FindOrphans:output_type -> sidelog.internal.FindOrphansResponse
+	79,  // 115: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
+	49,  // 116: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
+	47,  // 117: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
+	80,  // 118: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
+	43,  // 119: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
+	44,  // 120: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
+	31,  // 121: sidelog.internal.Peer.ReserveJobBytes:output_type -> sidelog.internal.ReserveJobBytesResponse
+	41,  // 122: sidelog.internal.Peer.RevokeNames:output_type -> sidelog.internal.RevokeNamesResponse
+	102, // [102:123] is the sub-list for method output_type
+	81,  // [81:102] is the sub-list for method input_type
+	81,  // [81:81] is the sub-list for extension type_name
+	81,  // [81:81] is the sub-list for extension extendee
+	0,   // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_internal_placement_metapb_meta_proto_init() }
@@ -4298,7 +4483,7 @@ func file_internal_placement_metapb_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_placement_metapb_meta_proto_rawDesc), len(file_internal_placement_metapb_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,7 @@ const (
 	Peer_ReadCopy_FullMethodName             = "/sidelog.internal.Peer/ReadCopy"
 	Peer_ListFormerGroups_FullMethodName     = "/sidelog.internal.Peer/ListFormerGroups"
 	Peer_AdoptGroups_FullMethodName          = "/sidelog.internal.Peer/AdoptGroups"
+	Peer_ReserveJobBytes_FullMethodName      = "/sidelog.internal.Peer/ReserveJobBytes"
 	Peer_RevokeNames_FullMethodName          = "/sidelog.internal.Peer/RevokeNames"
 )
 
@@ -82,6 +83,8 @@ type PeerClient interface {
 	ListFormerGroups(ctx context.Context, in *Recipient, opts ...grpc.CallOption) (*FormerGroups, error)
 	// AdoptGroups tells the leader of a recovered meta group of such groups.
 	AdoptGroups(ctx context.Context, in *FormerGroups, opts ...grpc.CallOption) (*AdoptGroupsResponse, error)
+	// ReserveJobBytes is sent to the meta leader for a job with a rate limit.
+	ReserveJobBytes(ctx context.Context, in *ReserveJobBytesRequest, opts ...grpc.CallOption) (*ReserveJobBytesResponse, error)
 	// RevokeNames passes ReportResponse.revoked_group_ids on to a member of those groups.
 	RevokeNames(ctx context.Context, in *RevokeNamesRequest, opts ...grpc.CallOption) (*RevokeNamesResponse, error)
 }
@@ -284,6 +287,16 @@ func (c *peerClient) AdoptGroups(ctx context.Context, in *FormerGroups, opts ...
 	return out, nil
 }
 
+func (c *peerClient) ReserveJobBytes(ctx context.Context, in *ReserveJobBytesRequest, opts ...grpc.CallOption) (*ReserveJobBytesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReserveJobBytesResponse)
+	err := c.cc.Invoke(ctx, Peer_ReserveJobBytes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *peerClient) RevokeNames(ctx context.Context, in *RevokeNamesRequest, opts ...grpc.CallOption) (*RevokeNamesResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RevokeNamesResponse)
@@ -333,6 +346,8 @@ type PeerServer interface {
 	ListFormerGroups(context.Context, *Recipient) (*FormerGroups, error)
 	// AdoptGroups tells the leader of a recovered meta group of such groups.
 	AdoptGroups(context.Context, *FormerGroups) (*AdoptGroupsResponse, error)
+	// ReserveJobBytes is sent to the meta leader for a job with a rate limit.
+	ReserveJobBytes(context.Context, *ReserveJobBytesRequest) (*ReserveJobBytesResponse, error)
 	// RevokeNames passes ReportResponse.revoked_group_ids on to a member of those groups.
 	RevokeNames(context.Context, *RevokeNamesRequest) (*RevokeNamesResponse, error)
 	mustEmbedUnimplementedPeerServer()
@@ -401,6 +416,9 @@ func (UnimplementedPeerServer) ListFormerGroups(context.Context, *Recipient) (*F
 }
 func (UnimplementedPeerServer) AdoptGroups(context.Context, *FormerGroups) (*AdoptGroupsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdoptGroups not implemented")
+}
+func (UnimplementedPeerServer) ReserveJobBytes(context.Context, *ReserveJobBytesRequest) (*ReserveJobBytesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReserveJobBytes not implemented")
 }
 func (UnimplementedPeerServer) RevokeNames(context.Context, *RevokeNamesRequest) (*RevokeNamesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeNames not implemented")
@@ -768,6 +786,24 @@ func _Peer_AdoptGroups_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Peer_ReserveJobBytes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReserveJobBytesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PeerServer).ReserveJobBytes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Peer_ReserveJobBytes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PeerServer).ReserveJobBytes(ctx, req.(*ReserveJobBytesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Peer_RevokeNames_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokeNamesRequest)
 	if err := dec(in); err != nil {
@@ -868,6 +904,10 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AdoptGroups",
 			Handler:    _Peer_AdoptGroups_Handler,
+		},
+		{
+			MethodName: "ReserveJobBytes",
+			Handler:    _Peer_ReserveJobBytes_Handler,
 		},
 		{
 			MethodName: "RevokeNames",

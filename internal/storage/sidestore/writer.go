@@ -37,6 +37,8 @@ type StageRequest struct {
 	Class scheduler.Class
 	// IsPacedByClient says that the chunks may arrive at any rate, so space is reserved as they do.
 	IsPacedByClient bool
+	// Weight multiplies the share of the writes within Class. 0 means 1.
+	Weight int64
 }
 
 // Writer stages one payload: it writes it to a temporary file, which Link later renames. One goroutine at a time calls WriteChunk and then

@@ -1,0 +1,21 @@
+package client
+
+import (
+	"context"
+
+	"github.com/milvale/sidelog/api"
+)
+
+// ListJobs returns the settings and the activity of the import jobs. It needs no quorum.
+func (c *Client) ListJobs(ctx context.Context) (*api.Jobs, error) {
+	return callCluster(ctx, c, c.newAnyNodeRouter(), api.ClusterClient.ListJobs, &api.ListJobsRequest{})
+}
+
+// SetJob pauses, resumes or cancels a job, or changes its weight or rate. It returns once the leader of every group enforces
+// that, and has answered the appends of a stopped job that it had accepted. CODE_CONFLICT means that this may not hold yet.
+func (c *Client) SetJob(ctx context.Context, request *api.SetJobRequest) (*api.SetJobResponse, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	return changeCatalog(ctx, c, api.ClusterClient.SetJob, request)
+}

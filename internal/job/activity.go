@@ -1,0 +1,169 @@
+package job
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+)
+
+const (
+	// maxJobCount is the number of jobs beyond which a node forgets the one that has been idle longest (I8).
+	maxJobCount = 256
+	// rateSeconds is the period of Job.bytes_per_second. A job with a rate limit sends whole files in bursts, and has limitedRateSeconds.
+	rateSeconds, limitedRateSeconds = 10, 60
+	// idleTime is the time without a request after which a job is listed as idle.
+	idleTime = 5 * time.Second
+)
+
+// activity is what one node has seen of a job.
+type activity struct {
+	savedFileCount, savedBytes uint64
+	startTime, lastTime        time.Time
+	// arrivedBytes holds the bytes of each of the seconds up to lastTime, at the index of that Unix time.
+	arrivedBytes [limitedRateSeconds + 1]uint64
+}
+
+func (a *activity) getSecond(unixSeconds int64) *uint64 {
+	return &a.arrivedBytes[uint64(unixSeconds)%uint64(len(a.arrivedBytes))]
+}
+
+func (a *activity) recordArrival(sizeBytes uint64, now time.Time) {
+	if elapsedSeconds := now.Unix() - a.lastTime.Unix(); elapsedSeconds < 0 || elapsedSeconds > limitedRateSeconds {
+		a.startTime, a.arrivedBytes = now, [limitedRateSeconds + 1]uint64{}
+	} else {
+		for age := range elapsedSeconds {
+			*a.getSecond(now.Unix() - age) = 0
+		}
+	}
+	a.lastTime = now
+	*a.getSecond(now.Unix()) += sizeBytes
+}
+
+// computeRate counts the part of the oldest second that lies within the period.
+func (a *activity) computeRate(periodSeconds int64, now time.Time) (bytesPerSecond float64) {
+	for age := max(now.Unix()-a.lastTime.Unix(), 0); age <= periodSeconds; age++ {
+		sizeBytes := float64(*a.getSecond(now.Unix() - age))
+		if age == periodSeconds {
+			sizeBytes *= 1 - float64(now.Nanosecond())/1e9
+		}
+		bytesPerSecond += sizeBytes / float64(periodSeconds)
+	}
+	return bytesPerSecond
+}
+
+func getRateSeconds(setting *api.Job) int64 {
+	if setting.GetMaxBytesPerSecond() > 0 {
+		return limitedRateSeconds
+	}
+	return rateSeconds
+}
+
+func (t *Table) recordSave(j *job, fileCount, sizeBytes, arrivedBytes uint64) {
+	j.recordArrival(arrivedBytes, time.Now())
+	j.savedFileCount, j.savedBytes = j.savedFileCount+fileCount, j.savedBytes+sizeBytes
+	t.savedFileCount, t.savedBytes, t.hasUnsavedActivity = t.savedFileCount+fileCount, t.savedBytes+sizeBytes, true
+}
+
+func (t *Table) getOrAddJob(jobID string) *job {
+	if j := t.jobs[jobID]; j != nil {
+		return j
+	}
+	var oldest *job
+	for _, j := range t.jobs {
+		isInUse := j.proposalCount+len(j.transfers)+len(j.waiters) > 0 || j.cancelReservation != nil
+		if len(t.jobs) >= maxJobCount && !isInUse && (oldest == nil || j.lastTime.Before(oldest.lastTime)) {
+			oldest = j
+		}
+	}
+	if oldest != nil {
+		delete(t.jobs, oldest.id)
+	}
+	t.jobs[jobID] = &job{id: jobID, transfers: map[*Transfer]struct{}{}}
+	return t.jobs[jobID]
+}
+
+// CountSaved returns the records and bytes of all jobs since the process started.
+func (t *Table) CountSaved() (fileCount, sizeBytes uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.savedFileCount, t.savedBytes
+}
+
+// ListActivity returns this node's part of each job, without settings.
+func (t *Table) ListActivity(now time.Time) (parts []*api.Job) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for id, j := range t.jobs {
+		part := &api.Job{JobId: id, SavedFileCount: j.savedFileCount, SavedBytes: j.savedBytes, UploadsInFlight: uint64(len(j.transfers))}
+		if !j.lastTime.IsZero() {
+			part.StartTimeUnixMs, part.LastActivityUnixMs = j.startTime.UnixMilli(), j.lastTime.UnixMilli()
+			part.BytesPerSecond = j.computeRate(getRateSeconds(t.settingsByID[id]), now)
+		}
+		if !j.lastTime.IsZero() || part.UploadsInFlight > 0 {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// TakeUnsavedActivity returns ListActivity if a record was saved since the previous call, and otherwise nil.
+func (t *Table) TakeUnsavedActivity() []*api.Job {
+	t.mutex.Lock()
+	hasChanged := t.hasUnsavedActivity
+	t.hasUnsavedActivity = false
+	if t.mutex.Unlock(); !hasChanged {
+		return nil
+	}
+	return t.ListActivity(time.Now())
+}
+
+// LoadActivity continues the counts of an earlier process.
+func (t *Table) LoadActivity(parts []*api.Job) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, part := range parts {
+		if part.LastActivityUnixMs != 0 {
+			t.getOrAddJob(part.JobId).activity = activity{
+				savedFileCount: part.SavedFileCount, savedBytes: part.SavedBytes,
+				startTime: time.UnixMilli(part.StartTimeUnixMs), lastTime: time.UnixMilli(part.LastActivityUnixMs),
+			}
+		}
+	}
+}
+
+// Merge returns the cluster's jobs, in the order of api.Jobs, from the settings and from all nodes' ListActivity.
+func Merge(settings *pb.JobSettings, parts []*api.Job, now time.Time) []*api.Job {
+	byID := map[string]*api.Job{}
+	for _, setting := range settings.GetJobs() {
+		byID[setting.JobId] = setting.CloneVT()
+	}
+	for _, part := range parts {
+		if byID[part.JobId] == nil {
+			byID[part.JobId] = &api.Job{JobId: part.JobId, Weight: 1}
+		}
+		total := byID[part.JobId]
+		total.SavedFileCount += part.SavedFileCount
+		total.SavedBytes += part.SavedBytes
+		total.BytesPerSecond += part.BytesPerSecond
+		total.UploadsInFlight += part.UploadsInFlight
+		total.LastActivityUnixMs = max(total.LastActivityUnixMs, part.LastActivityUnixMs)
+		if part.BytesPerSecond > 0 {
+			total.StartTimeUnixMs = min(cmp.Or(total.StartTimeUnixMs, part.StartTimeUnixMs), part.StartTimeUnixMs)
+		}
+	}
+	for _, total := range byID {
+		// A job that is younger than the period has had less time for its bytes.
+		period := float64(getRateSeconds(total))
+		total.BytesPerSecond *= period / min(period, max(now.Sub(time.UnixMilli(total.StartTimeUnixMs)).Seconds(), 1))
+		if total.State == api.JobState_JOB_STATE_RUNNING && total.UploadsInFlight == 0 && now.Sub(time.UnixMilli(total.LastActivityUnixMs)) > idleTime {
+			total.State = api.JobState_JOB_STATE_IDLE
+		}
+	}
+	return slices.SortedFunc(maps.Values(byID), func(a, b *api.Job) int {
+		return cmp.Or(cmp.Compare(max(b.LastActivityUnixMs, b.ChangeTimeUnixMs), max(a.LastActivityUnixMs, a.ChangeTimeUnixMs)), cmp.Compare(a.JobId, b.JobId))
+	})
+}

@@ -1,0 +1,59 @@
+# Import jobs
+
+## Problem
+
+An operator could not see or steer an import, except by killing its processes. An urgent import waited behind every queued upload of a
+backfill, because admission was first come, first served. `import --rate` limited one process, and HTTP importers not at all.
+
+## Measurements
+
+Three nodes on one disk of a shared, busy machine, so only the ratios count. The urgent job is 24 files of 32 MiB to 12 groups. The backfill
+has 200 such files in flight to 200 groups. Each figure is one run of `sidelog import`, in seconds.
+
+| Variant | Alone | Beside the backfill | The same with weight 100 |
+|---|---|---|---|
+| a8ff57eb | 1.8, 1.7 | 25.5, 24.7 | |
+| Jobs share the admission queue | 1.5, 2.5, 2.4, 2.1 | 5.8, 6.2, 10.2, 5.7 | 4.2, 6.6, 21.1, 4.1 |
+| Also: started uploads rank within their job, and the weight reaches disks and receive buffers | 1.9, 1.8, 1.4, 1.5 | 7.6, 8.2, 6.5, 6.1 | 5.2, 2.1, 2.6, 2.9 |
+
+The first guess was that the admission queue alone decides. It does not, for two reasons:
+
+- An upload whose client looks slow gives its admission up, and asked for it again in a higher class. After one stall of the machine, dozens of the
+  backfill's uploads had started, and all of them ranked above the urgent job: 258 of 410 grants were such repeats, and one run took 21 s. A started
+  upload now has eight times its job's weight instead.
+- A leader without waiting urgent files admits the backfill, whose followers share the disks of the other leaders. So the offer carries the
+  weight, and each node applies it to its disk queue and receive buffers. It is capped at 16 there, because a running upload has timeouts.
+
+The two changes were not timed separately.
+
+## Where the settings live
+
+| Option | Verdict |
+|---|---|
+| In each group's log | Exact at every leader, but a job spans up to a million groups, and one that is unavailable could not be told. |
+| Gossip between nodes | Needs no meta group, but has no order between two operators, and no point at which a command is done. |
+| One versioned value in the catalog, sent with the reports | Chosen. Nodes store it, so it holds without the meta group, and hand it back to a recovered one. |
+
+The node decides, and the sequencer only applies `Append.Refusal` after it has looked for a duplicate. Otherwise the retry of a saved file would be
+told that it was refused. A node confirms a version only when no stopped job has an unanswered proposal, which gives `cancel` its meaning. It does
+not wait for its own copy to be durable: a stalled disk is a likely reason to pause a job.
+
+No lease fences a node that cannot reach the meta leader, because imports must continue without the meta group. So the command cannot always
+succeed, and says when it has not.
+
+## The rate
+
+| Option | Verdict |
+|---|---|
+| A share for each node, adapted to its demand every second | A 64 MiB file needs minutes of one of 300 shares, and demand moves faster than that. Admitting on credit lets a short job through unlimited. |
+| Pacing each chunk | Holds an admission, files and connections for the whole slow transfer, and meets the limit on slow uploads. |
+| One bucket on the meta leader, paid before admission | Chosen. One call per large file, or ten a second for small ones. Exact in a simulation of 20 uneven nodes. |
+
+A reservation outlives the request that caused it. Otherwise an HTTP client with a short timeout would spend the rate on waits that it abandons, and never send.
+An append stream must not block, so its small files are refused and retried instead.
+
+## The counts
+
+Counting in each group's replicated state would be exact, but adds a table to every replica. Summing deltas in the catalog needs
+deduplication across failovers of both sides. So each leader counts what it acknowledges, stores that every 5 s, and a listing asks all nodes.
+`import-status` remains the exact answer. The rate counts bytes as they arrive: counting commits made a steady 8 MiB/s read as 0 or 17.
