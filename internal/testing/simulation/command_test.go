@@ -123,6 +123,8 @@ func (g *group) hasEffect(state *committedEntry, command *replica.Command) bool 
 		return g.fenceTokens[kind.Fence.Token]
 	case *api.CommandRequest_SetRetention:
 		return state.retention.EqualVT(kind.SetRetention)
+	case *api.CommandRequest_SetPlacement:
+		return state.placement == kind.SetPlacement
 	case *api.CommandRequest_Restore:
 		return slices.Equal(state.restore.GetId(), kind.Restore.Id)
 	case *api.CommandRequest_Seal:

@@ -63,6 +63,7 @@ type modelState struct {
 	cursors                      map[string]uint64
 	snapshot                     *api.Snapshot
 	retention                    *api.Retention
+	placement                    api.Placement
 	restore                      *api.RestoreStatus
 	minDeletionVersion           uint64
 }
@@ -191,6 +192,8 @@ func (g *group) commitCommand(next *committedEntry, command *pb.Command) {
 		next.epoch, g.fenceTokens[kind.Fence.Token] = kind.Fence.Epoch, true
 	case *pb.Command_SetRetention:
 		next.retention = kind.SetRetention
+	case *pb.Command_SetPlacement:
+		next.placement = kind.SetPlacement
 	case *pb.Command_Restore:
 		next.restore = kind.Restore.Status
 	case *pb.Command_AddImportId:
@@ -244,5 +247,5 @@ func (s *modelState) matchesView(view *replica.View) bool {
 	}
 	hasRetention := view.Retention.EqualVT(s.retention) || (s.retention == nil && view.Retention.EqualVT(racingDefaultRetention))
 	return len(view.Cursors) == len(s.cursors) && view.Epoch == s.epoch && view.KeyCount == s.keyCount &&
-		view.Snapshot.EqualVT(s.snapshot) && view.Restore.EqualVT(s.restore) && view.UsesDefaultRetention == (s.retention == nil) && hasRetention
+		view.Snapshot.EqualVT(s.snapshot) && view.Restore.EqualVT(s.restore) && view.UsesDefaultRetention == (s.retention == nil) && hasRetention && view.Placement == s.placement
 }

@@ -65,6 +65,9 @@ func (c *cluster) listRequests() []action {
 			retention := &api.Retention{MaxBytes: 1<<40 + c.allocateID(), DropOldest: c.drawBool(0.5)}
 			sendCommand(g, &api.CommandRequest{Command: &api.CommandRequest_SetRetention{SetRetention: retention}})
 		}},
+		{1, func(g *group) {
+			sendCommand(g, &api.CommandRequest{Command: &api.CommandRequest_SetPlacement{SetPlacement: api.Placement(c.random.IntN(2))}})
+		}},
 		{1, (*group).restore},
 		{1, (*group).exceedProducerBudget},
 		{3, func(g *group) {
