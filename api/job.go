@@ -10,6 +10,18 @@ func (s JobState) Label() string {
 	return strings.ToLower(strings.TrimPrefix(s.String(), "JOB_STATE_"))
 }
 
+// MarshalText returns Label, as the JSON of the CLI has it.
+func (s JobState) MarshalText() ([]byte, error) { return []byte(s.Label()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (s *JobState) UnmarshalText(label []byte) error {
+	value, isKnown := JobState_value["JOB_STATE_"+strings.ToUpper(string(label))]
+	if *s = JobState(value); !isKnown {
+		return Refusedf(Code_CODE_INVALID_ARGUMENT, "invalid job state %.140q", label)
+	}
+	return nil
+}
+
 // Validate checks the request's fields.
 func (r *SetJobRequest) Validate() error {
 	switch state := r.GetState(); {

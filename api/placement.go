@@ -7,14 +7,18 @@ func (p Placement) Label() string {
 	return strings.ToLower(strings.TrimPrefix(p.String(), "PLACEMENT_"))
 }
 
-// ParsePlacement is the inverse of Placement.Label.
-func ParsePlacement(label string) (Placement, error) {
+// MarshalText returns Label, as the JSON of the CLI and of HTTP has it.
+func (p Placement) MarshalText() ([]byte, error) { return []byte(p.Label()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (p *Placement) UnmarshalText(label []byte) error {
 	for value := range Placement_name {
-		if Placement(value).Label() == label {
-			return Placement(value), nil
+		if Placement(value).Label() == string(label) {
+			*p = Placement(value)
+			return nil
 		}
 	}
-	return 0, Refusedf(Code_CODE_INVALID_ARGUMENT, "invalid placement %.140q: expected auto or manual", label)
+	return Refusedf(Code_CODE_INVALID_ARGUMENT, "invalid placement %.140q: expected auto or manual", label)
 }
 
 // MarshalText returns the label, as `group status --json` prints it. That output then decodes into a GroupStatus.

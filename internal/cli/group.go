@@ -100,9 +100,8 @@ func newGroupCreateCommand(options *globalOptions) *cobra.Command {
 // addPlacementFlag leaves placement nil unless the flag is given.
 func addPlacementFlag(command *cobra.Command, placement **api.Placement) {
 	command.Flags().Func("placement", "`auto` or manual, which lets only repairs, decommissioning and move-replica move replicas", func(label string) error {
-		parsed, err := api.ParsePlacement(label)
-		*placement = &parsed
-		return err
+		*placement = new(api.Placement)
+		return (*placement).UnmarshalText([]byte(label))
 	})
 }
 

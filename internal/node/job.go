@@ -22,7 +22,7 @@ const (
 // GetJobs returns the node's import jobs. Change their settings only through SetJobSettings.
 func (n *Node) GetJobs() *job.Table { return n.jobs }
 
-// SetJobSettings enforces and stores settings, unless those in effect are as new. settings may be nil.
+// SetJobSettings enforces and stores settings, unless those in effect are as new.
 func (n *Node) SetJobSettings(settings *pb.JobSettings) error {
 	if !n.jobs.SetSettings(settings) {
 		return nil

@@ -117,9 +117,8 @@ func handleSetPlacement(c *call) error {
 	return c.executeCommand(request)
 }
 
-func (c *call) parsePlacement(defaultLabel string) api.Placement {
-	placement, err := api.ParsePlacement(cmp.Or(c.parseString("placement"), defaultLabel))
-	if err != nil {
+func (c *call) parsePlacement(defaultLabel string) (placement api.Placement) {
+	if err := placement.UnmarshalText([]byte(cmp.Or(c.parseString("placement"), defaultLabel))); err != nil {
 		c.recordParseError("%s", api.AsError(err).Message)
 	}
 	return placement
