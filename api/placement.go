@@ -21,15 +21,6 @@ func (p *Placement) UnmarshalText(label []byte) error {
 	return Refusedf(Code_CODE_INVALID_ARGUMENT, "invalid placement %.140q: expected auto or manual", label)
 }
 
-// MarshalText returns the label, as `group status --json` prints it. That output then decodes into a GroupStatus.
-func (p Placement) MarshalText() ([]byte, error) { return []byte(p.Label()), nil }
-
-// UnmarshalText is the inverse of MarshalText.
-func (p *Placement) UnmarshalText(label []byte) (err error) {
-	*p, err = ParsePlacement(string(label))
-	return err
-}
-
 // Validate refuses a value that this release does not define.
 func (p Placement) Validate() error {
 	if Placement_name[int32(p)] == "" {
