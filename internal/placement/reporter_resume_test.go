@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/job"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/security"
@@ -28,6 +29,7 @@ type pagedNode struct{ discardingNode }
 
 func (*pagedNode) StoreID() uint64                                  { return 1 }
 func (*pagedNode) ClusterID() uint64                                { return 1 }
+func (*pagedNode) GetJobs() *job.Table                              { return job.NewTable(nil) }
 func (*pagedNode) FormerStoreIDs() []uint64                         { return nil }
 func (*pagedNode) GetStatus() *api.NodeStatus                       { return &api.NodeStatus{} }
 func (*pagedNode) ListRevokedCertificates() security.RevocationList { return nil }
