@@ -1126,6 +1126,7 @@ type UploadRequest struct {
 	//	*UploadRequest_Data
 	//	*UploadRequest_Finish
 	//	*UploadRequest_Commit
+	//	*UploadRequest_PayloadConnectionId
 	Step          isUploadRequest_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1204,6 +1205,15 @@ func (x *UploadRequest) GetCommit() *UploadCommit {
 	return nil
 }
 
+func (x *UploadRequest) GetPayloadConnectionId() uint64 {
+	if x != nil {
+		if x, ok := x.Step.(*UploadRequest_PayloadConnectionId); ok {
+			return x.PayloadConnectionId
+		}
+	}
+	return 0
+}
+
 type isUploadRequest_Step interface {
 	isUploadRequest_Step()
 }
@@ -1225,6 +1235,11 @@ type UploadRequest_Commit struct {
 	Commit *UploadCommit `protobuf:"bytes,4,opt,name=commit,proto3,oneof"`
 }
 
+type UploadRequest_PayloadConnectionId struct {
+	// In place of `data`: the next bytes arrive on this payload connection.
+	PayloadConnectionId uint64 `protobuf:"fixed64,5,opt,name=payload_connection_id,json=payloadConnectionId,proto3,oneof"`
+}
+
 func (*UploadRequest_Header) isUploadRequest_Step() {}
 
 func (*UploadRequest_Data) isUploadRequest_Step() {}
@@ -1232,6 +1247,8 @@ func (*UploadRequest_Data) isUploadRequest_Step() {}
 func (*UploadRequest_Finish) isUploadRequest_Step() {}
 
 func (*UploadRequest_Commit) isUploadRequest_Step() {}
+
+func (*UploadRequest_PayloadConnectionId) isUploadRequest_Step() {}
 
 type UploadHeader struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1509,9 +1526,12 @@ func (*UploadResponse_Staged) isUploadResponse_Step() {}
 func (*UploadResponse_Result) isUploadResponse_Step() {}
 
 type UploadReady struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nonzero if the server accepts payload connections, on which the Go client
+	// moves data with fewer copies. Other clients ignore all payload_* fields.
+	PayloadEndpointId uint64 `protobuf:"fixed64,1,opt,name=payload_endpoint_id,json=payloadEndpointId,proto3" json:"payload_endpoint_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *UploadReady) Reset() {
@@ -1542,6 +1562,13 @@ func (x *UploadReady) ProtoReflect() protoreflect.Message {
 // Deprecated: Use UploadReady.ProtoReflect.Descriptor instead.
 func (*UploadReady) Descriptor() ([]byte, []int) {
 	return file_api_log_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *UploadReady) GetPayloadEndpointId() uint64 {
+	if x != nil {
+		return x.PayloadEndpointId
+	}
+	return 0
 }
 
 type UploadStaged struct {
@@ -3221,9 +3248,11 @@ type ReadRecordRequest struct {
 	Consistency Consistency            `protobuf:"varint,4,opt,name=consistency,proto3,enum=sidelog.v1.Consistency" json:"consistency,omitempty"`
 	MinOffset   uint64                 `protobuf:"varint,5,opt,name=min_offset,json=minOffset,proto3" json:"min_offset,omitempty"`
 	// Skips this many bytes, to resume an interrupted read.
-	SkipBytes     uint64 `protobuf:"varint,6,opt,name=skip_bytes,json=skipBytes,proto3" json:"skip_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SkipBytes uint64 `protobuf:"varint,6,opt,name=skip_bytes,json=skipBytes,proto3" json:"skip_bytes,omitempty"`
+	// A payload connection on which the server may send a sideloaded record; see UploadReady.
+	PayloadConnectionId uint64 `protobuf:"fixed64,7,opt,name=payload_connection_id,json=payloadConnectionId,proto3" json:"payload_connection_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReadRecordRequest) Reset() {
@@ -3298,15 +3327,26 @@ func (x *ReadRecordRequest) GetSkipBytes() uint64 {
 	return 0
 }
 
+func (x *ReadRecordRequest) GetPayloadConnectionId() uint64 {
+	if x != nil {
+		return x.PayloadConnectionId
+	}
+	return 0
+}
+
 type ReadRecordResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first message only, without data.
 	Record *Record `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	Data   []byte  `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// Set with record. A read that continues on another replica must pin it, because that node may hold a deleted group of this name.
-	GroupId       uint64 `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GroupId uint64 `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// Set with record; see UploadReady.
+	PayloadEndpointId uint64 `protobuf:"fixed64,4,opt,name=payload_endpoint_id,json=payloadEndpointId,proto3" json:"payload_endpoint_id,omitempty"`
+	// Set with record if all data follows on the request's payload connection.
+	UsesPayloadConnection bool `protobuf:"varint,5,opt,name=uses_payload_connection,json=usesPayloadConnection,proto3" json:"uses_payload_connection,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReadRecordResponse) Reset() {
@@ -3358,6 +3398,20 @@ func (x *ReadRecordResponse) GetGroupId() uint64 {
 		return x.GroupId
 	}
 	return 0
+}
+
+func (x *ReadRecordResponse) GetPayloadEndpointId() uint64 {
+	if x != nil {
+		return x.PayloadEndpointId
+	}
+	return 0
+}
+
+func (x *ReadRecordResponse) GetUsesPayloadConnection() bool {
+	if x != nil {
+		return x.UsesPayloadConnection
+	}
+	return false
 }
 
 type LinkRecordRequest struct {
@@ -4870,12 +4924,13 @@ const file_api_log_proto_rawDesc = "" +
 	"\x0eAppendRequests\x125\n" +
 	"\brequests\x18\x01 \x03(\v2\x19.sidelog.v1.AppendRequestR\brequests\"K\n" +
 	"\x0fAppendResponses\x128\n" +
-	"\tresponses\x18\x01 \x03(\v2\x1a.sidelog.v1.AppendResponseR\tresponses\"\xc9\x01\n" +
+	"\tresponses\x18\x01 \x03(\v2\x1a.sidelog.v1.AppendResponseR\tresponses\"\xff\x01\n" +
 	"\rUploadRequest\x122\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.sidelog.v1.UploadHeaderH\x00R\x06header\x12\x14\n" +
 	"\x04data\x18\x02 \x01(\fH\x00R\x04data\x122\n" +
 	"\x06finish\x18\x03 \x01(\v2\x18.sidelog.v1.UploadFinishH\x00R\x06finish\x122\n" +
-	"\x06commit\x18\x04 \x01(\v2\x18.sidelog.v1.UploadCommitH\x00R\x06commitB\x06\n" +
+	"\x06commit\x18\x04 \x01(\v2\x18.sidelog.v1.UploadCommitH\x00R\x06commit\x124\n" +
+	"\x15payload_connection_id\x18\x05 \x01(\x06H\x00R\x13payloadConnectionIdB\x06\n" +
 	"\x04step\"\xf8\x01\n" +
 	"\fUploadHeader\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
@@ -4894,8 +4949,9 @@ const file_api_log_proto_rawDesc = "" +
 	"\x05ready\x18\x01 \x01(\v2\x17.sidelog.v1.UploadReadyH\x00R\x05ready\x122\n" +
 	"\x06staged\x18\x02 \x01(\v2\x18.sidelog.v1.UploadStagedH\x00R\x06staged\x124\n" +
 	"\x06result\x18\x03 \x01(\v2\x1a.sidelog.v1.AppendResponseH\x00R\x06resultB\x06\n" +
-	"\x04step\"\r\n" +
-	"\vUploadReady\"E\n" +
+	"\x04step\"=\n" +
+	"\vUploadReady\x12.\n" +
+	"\x13payload_endpoint_id\x18\x01 \x01(\x06R\x11payloadEndpointId\"E\n" +
 	"\fUploadStaged\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x12\x16\n" +
@@ -5053,7 +5109,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12!\n" +
 	"\ffirst_offset\x18\x03 \x01(\x04R\vfirstOffset\x12\x1f\n" +
 	"\vnext_offset\x18\x04 \x01(\x04R\n" +
-	"nextOffset\"\xd5\x01\n" +
+	"nextOffset\"\x89\x02\n" +
 	"\x11ReadRecordRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x16\n" +
@@ -5062,11 +5118,14 @@ const file_api_log_proto_rawDesc = "" +
 	"\n" +
 	"min_offset\x18\x05 \x01(\x04R\tminOffset\x12\x1d\n" +
 	"\n" +
-	"skip_bytes\x18\x06 \x01(\x04R\tskipBytes\"o\n" +
+	"skip_bytes\x18\x06 \x01(\x04R\tskipBytes\x122\n" +
+	"\x15payload_connection_id\x18\a \x01(\x06R\x13payloadConnectionId\"\xd7\x01\n" +
 	"\x12ReadRecordResponse\x12*\n" +
 	"\x06record\x18\x01 \x01(\v2\x12.sidelog.v1.RecordR\x06record\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\x04R\agroupId\"\x95\x01\n" +
+	"\bgroup_id\x18\x03 \x01(\x04R\agroupId\x12.\n" +
+	"\x13payload_endpoint_id\x18\x04 \x01(\x06R\x11payloadEndpointId\x126\n" +
+	"\x17uses_payload_connection\x18\x05 \x01(\bR\x15usesPayloadConnection\"\x95\x01\n" +
 	"\x11LinkRecordRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x16\n" +
@@ -5390,6 +5449,7 @@ func file_api_log_proto_init() {
 		(*UploadRequest_Data)(nil),
 		(*UploadRequest_Finish)(nil),
 		(*UploadRequest_Commit)(nil),
+		(*UploadRequest_PayloadConnectionId)(nil),
 	}
 	file_api_log_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_log_proto_msgTypes[14].OneofWrappers = []any{

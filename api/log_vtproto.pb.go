@@ -394,6 +394,15 @@ func (m *UploadRequest_Commit) CloneVT() isUploadRequest_Step {
 	return r
 }
 
+func (m *UploadRequest_PayloadConnectionId) CloneVT() isUploadRequest_Step {
+	if m == nil {
+		return (*UploadRequest_PayloadConnectionId)(nil)
+	}
+	r := new(UploadRequest_PayloadConnectionId)
+	r.PayloadConnectionId = m.PayloadConnectionId
+	return r
+}
+
 func (m *UploadHeader) CloneVT() *UploadHeader {
 	if m == nil {
 		return (*UploadHeader)(nil)
@@ -520,6 +529,7 @@ func (m *UploadReady) CloneVT() *UploadReady {
 		return (*UploadReady)(nil)
 	}
 	r := new(UploadReady)
+	r.PayloadEndpointId = m.PayloadEndpointId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1128,6 +1138,7 @@ func (m *ReadRecordRequest) CloneVT() *ReadRecordRequest {
 	r.Consistency = m.Consistency
 	r.MinOffset = m.MinOffset
 	r.SkipBytes = m.SkipBytes
+	r.PayloadConnectionId = m.PayloadConnectionId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1146,6 +1157,8 @@ func (m *ReadRecordResponse) CloneVT() *ReadRecordResponse {
 	r := new(ReadRecordResponse)
 	r.Record = m.Record.CloneVT()
 	r.GroupId = m.GroupId
+	r.PayloadEndpointId = m.PayloadEndpointId
+	r.UsesPayloadConnection = m.UsesPayloadConnection
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2182,6 +2195,23 @@ func (this *UploadRequest_Commit) EqualVT(thatIface isUploadRequest_Step) bool {
 	return true
 }
 
+func (this *UploadRequest_PayloadConnectionId) EqualVT(thatIface isUploadRequest_Step) bool {
+	that, ok := thatIface.(*UploadRequest_PayloadConnectionId)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.PayloadConnectionId != that.PayloadConnectionId {
+		return false
+	}
+	return true
+}
+
 func (this *UploadHeader) EqualVT(that *UploadHeader) bool {
 	if this == that {
 		return true
@@ -2361,6 +2391,9 @@ func (this *UploadReady) EqualVT(that *UploadReady) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.PayloadEndpointId != that.PayloadEndpointId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3209,6 +3242,9 @@ func (this *ReadRecordRequest) EqualVT(that *ReadRecordRequest) bool {
 	if this.SkipBytes != that.SkipBytes {
 		return false
 	}
+	if this.PayloadConnectionId != that.PayloadConnectionId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3232,6 +3268,12 @@ func (this *ReadRecordResponse) EqualVT(that *ReadRecordResponse) bool {
 		return false
 	}
 	if this.GroupId != that.GroupId {
+		return false
+	}
+	if this.PayloadEndpointId != that.PayloadEndpointId {
+		return false
+	}
+	if this.UsesPayloadConnection != that.UsesPayloadConnection {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4945,6 +4987,19 @@ func (m *UploadRequest_Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *UploadRequest_PayloadConnectionId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *UploadRequest_PayloadConnectionId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PayloadConnectionId))
+	i--
+	dAtA[i] = 0x29
+	return len(dAtA) - i, nil
+}
 func (m *UploadHeader) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5239,6 +5294,12 @@ func (m *UploadReady) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PayloadEndpointId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PayloadEndpointId))
+		i--
+		dAtA[i] = 0x9
 	}
 	return len(dAtA) - i, nil
 }
@@ -6742,6 +6803,12 @@ func (m *ReadRecordRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PayloadConnectionId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PayloadConnectionId))
+		i--
+		dAtA[i] = 0x39
+	}
 	if m.SkipBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkipBytes))
 		i--
@@ -6806,6 +6873,22 @@ func (m *ReadRecordResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UsesPayloadConnection {
+		i--
+		if m.UsesPayloadConnection {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.PayloadEndpointId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PayloadEndpointId))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.GroupId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupId))
@@ -8544,6 +8627,15 @@ func (m *UploadRequest_Commit) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *UploadRequest_PayloadConnectionId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 9
+	return n
+}
 func (m *UploadHeader) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8665,6 +8757,9 @@ func (m *UploadReady) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.PayloadEndpointId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9294,6 +9389,9 @@ func (m *ReadRecordRequest) SizeVT() (n int) {
 	if m.SkipBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkipBytes))
 	}
+	if m.PayloadConnectionId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9314,6 +9412,12 @@ func (m *ReadRecordResponse) SizeVT() (n int) {
 	}
 	if m.GroupId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupId))
+	}
+	if m.PayloadEndpointId != 0 {
+		n += 9
+	}
+	if m.UsesPayloadConnection {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12072,6 +12176,17 @@ func (m *UploadRequest) UnmarshalVT(dAtA []byte) error {
 				m.Step = &UploadRequest_Commit{Commit: v}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadConnectionId", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Step = &UploadRequest_PayloadConnectionId{PayloadConnectionId: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12693,6 +12808,16 @@ func (m *UploadReady) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: UploadReady: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadEndpointId", wireType)
+			}
+			m.PayloadEndpointId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PayloadEndpointId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16793,6 +16918,16 @@ func (m *ReadRecordRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadConnectionId", wireType)
+			}
+			m.PayloadConnectionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PayloadConnectionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16933,6 +17068,36 @@ func (m *ReadRecordResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadEndpointId", wireType)
+			}
+			m.PayloadEndpointId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PayloadEndpointId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesPayloadConnection", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesPayloadConnection = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22130,6 +22295,17 @@ func (m *UploadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Step = &UploadRequest_Commit{Commit: v}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadConnectionId", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Step = &UploadRequest_PayloadConnectionId{PayloadConnectionId: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22743,6 +22919,16 @@ func (m *UploadReady) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: UploadReady: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadEndpointId", wireType)
+			}
+			m.PayloadEndpointId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PayloadEndpointId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26849,6 +27035,16 @@ func (m *ReadRecordRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadConnectionId", wireType)
+			}
+			m.PayloadConnectionId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PayloadConnectionId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26986,6 +27182,36 @@ func (m *ReadRecordResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadEndpointId", wireType)
+			}
+			m.PayloadEndpointId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PayloadEndpointId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsesPayloadConnection", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UsesPayloadConnection = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

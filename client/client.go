@@ -53,7 +53,10 @@ type Config struct {
 	// while its group has its share: 3/8 of the limit, or less while others use it.
 	// Appends of 32 KiB or more have half of the limit and half of that share.
 	MaxBufferedBytes int64
-	// DialOptions are added to those of every connection.
+	// Dial, if set, opens every socket to a HOST:PORT, and LookupHost is not used.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// DialOptions are added to those of every gRPC connection. With grpc.WithContextDialer
+	// instead of Dial, uploads and downloads have no payload connections, and take more CPU time.
 	DialOptions []grpc.DialOption
 }
 
@@ -113,6 +116,9 @@ func New(config Config) (*Client, error) {
 	c.bulkBudget = newBudget(c.budget.limitBytes/2 + 1)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.resolver.client, c.dialer.LookupHost = c, config.LookupHost
+	if config.Dial == nil {
+		c.config.Dial = func(ctx context.Context, address string) (net.Conn, error) { return c.dialer.Dial(ctx, address, nil) }
+	}
 	c.clusterID.Store(config.ClusterID)
 	c.seeds = c.getNodes(config.Addresses)
 	return c, nil

@@ -133,7 +133,7 @@ func (n *node) interceptCall(ctx context.Context, method string, request, respon
 	return n.checkCluster(call(ctx, method, request, response, connection, options...))
 }
 
-// interceptStream is a grpc.StreamClientInterceptor.
+// interceptStream is the innermost grpc.StreamClientInterceptor.
 func (n *node) interceptStream(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
 	method string, open grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
@@ -141,7 +141,9 @@ func (n *node) interceptStream(ctx context.Context, description *grpc.StreamDesc
 	if err != nil {
 		return nil, err
 	}
-	stream, err := open(ctx, description, connection, method, options...)
+	stream, err := n.openStream(ctx, method, func(ctx context.Context) (grpc.ClientStream, error) {
+		return open(ctx, description, connection, method, options...)
+	})
 	if err != nil {
 		return nil, err
 	}

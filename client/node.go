@@ -40,11 +40,10 @@ const (
 	readConnection
 	// bulkAppendConnection carries large inline appends.
 	bulkAppendConnection
-	// firstBulkConnection and those after it carry uploads and record streams.
-	firstBulkConnection
+	// transferConnection carries uploads and downloads, apart from the data on their payload connections.
+	transferConnection
 
-	bulkConnectionCount = 4
-	connectionCount     = firstBulkConnection + bulkConnectionCount
+	connectionCount
 )
 
 // node holds the connections to one address and tracks whether it answers.
@@ -55,6 +54,7 @@ type node struct {
 	appends, bulkAppends appendStream
 	reads                readLimit
 	location             location
+	payloads             payloadPool
 
 	mutex       sync.Mutex
 	connections [connectionCount]*grpc.ClientConn
@@ -62,9 +62,6 @@ type node struct {
 	remotes [connectionCount]net.Addr
 	// sockets holds those sockets.
 	sockets [connectionCount]net.Conn
-	// transferCount is the number of running transfers, and bulkCount that of those since it was last 0.
-	transferCount atomic.Int32
-	bulkCount     atomic.Uint32
 	// receivedBytes holds the count of each connection's countingConn.
 	receivedBytes [connectionCount]atomic.Int64
 
@@ -116,16 +113,6 @@ func (n *node) getConnection(index int) (*grpc.ClientConn, error) {
 	return n.connections[index], nil
 }
 
-// chooseBulkConnection returns the indexes of the bulk connections in turn, for a transfer that lasts until ctx ends.
-// A sole transfer takes the first, so that consecutive ones reuse the windows that it has grown.
-func (n *node) chooseBulkConnection(ctx context.Context) int {
-	if n.transferCount.Add(1) == 1 {
-		n.bulkCount.Store(0)
-	}
-	context.AfterFunc(ctx, func() { n.transferCount.Add(-1) })
-	return firstBulkConnection + int((n.bulkCount.Add(1)-1)%bulkConnectionCount)
-}
-
 func (n *node) buildDialOptions(index int) []grpc.DialOption {
 	return slices.Concat(codec.DialOptions(), []grpc.DialOption{
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return n.dialSocket(ctx, index) }),
@@ -148,6 +135,7 @@ func (n *node) buildDialOptions(index int) []grpc.DialOption {
 }
 
 func (n *node) close() {
+	n.payloads.close()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for _, connection := range n.connections {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-	"google.golang.org/grpc/mem"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
@@ -218,8 +217,7 @@ func (r *recordRead) confirmRecord() {
 }
 
 func (r *recordRead) attempt(ctx context.Context, target *node) error {
-	connectionIndex := target.chooseBulkConnection(ctx)
-	connection, err := target.getConnection(connectionIndex)
+	connection, err := target.getConnection(transferConnection)
 	if err != nil {
 		return err
 	}
@@ -227,7 +225,7 @@ func (r *recordRead) attempt(ctx context.Context, target *node) error {
 	if err != nil {
 		return err
 	}
-	defer r.progress.watchAttempt(ctx, target, connectionIndex, int64(r.request.SkipBytes))()
+	defer r.progress.watchAttempt(ctx, target, transferConnection, int64(r.request.SkipBytes))()
 	var message codec.Raw
 	defer message.Free()
 	for {
@@ -245,15 +243,8 @@ func (r *recordRead) attempt(ctx context.Context, target *node) error {
 }
 
 func (r *recordRead) consume(message *codec.Raw) error {
-	var data mem.Reader
-	if message.OpenData(&data) {
-		defer data.Close()
-		chunk := codec.Pool{}.Get(data.Remaining())
-		defer codec.Pool{}.Put(chunk)
-		if _, err := io.ReadFull(&data, *chunk); err != nil {
-			return err
-		}
-		return r.write(*chunk)
+	if err := message.BorrowData(r.write); !errors.Is(err, codec.ErrNotData) {
+		return err
 	}
 	var response api.ReadRecordResponse
 	if err := message.Decode(&response); err != nil {

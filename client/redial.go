@@ -13,14 +13,14 @@ import (
 
 // dialSocket opens the socket of the connection with that index.
 func (n *node) dialSocket(ctx context.Context, index int) (net.Conn, error) {
-	conn, err := n.client.dialer.Dial(ctx, n.address, nil)
+	conn, err := n.client.config.Dial(ctx, n.address)
 	if err != nil {
 		return nil, err
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.sockets[index], n.remotes[index] = conn, conn.RemoteAddr()
-	if index >= firstBulkConnection {
+	if index == transferConnection {
 		// This limits the queue that downloads build in the network. Nodes do the same for uploads.
 		conn = n.client.link.PaceReads(conn)
 	}

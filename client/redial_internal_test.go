@@ -45,7 +45,7 @@ func TestOnlyEvidenceOfAWrongNodeClosesAConnection(t *testing.T) {
 		n := c.getNode(address)
 		n.isAdvertised.Store(test.isReplicaAddress)
 		n.ping(n.readClock())
-		assert.Equal(t, test.expectsWrongNode, n.reachesWrongNode(t.Context(), firstBulkConnection), name)
+		assert.Equal(t, test.expectsWrongNode, n.reachesWrongNode(t.Context(), transferConnection), name)
 		require.NoError(t, c.Close())
 	}
 }

@@ -22,25 +22,29 @@ const rejectionTimeout = 3 * time.Second
 // and records a rejected certificate, which gRPC reports like any failed connection.
 type nodeCredentials struct {
 	credentials.TransportCredentials
-	node      *node
-	getConfig func() *tls.Config
+	node *node
+}
+
+// getTLS returns the configuration of a new connection, or nil for plain TCP.
+func (c *Config) getTLS() *tls.Config {
+	if c.GetTLS != nil {
+		return c.GetTLS()
+	}
+	return c.TLS
 }
 
 func (n *node) newCredentials() credentials.TransportCredentials {
 	config := &n.client.config
-	getConfig := config.GetTLS
-	if getConfig == nil && config.TLS == nil {
+	if config.GetTLS == nil && config.TLS == nil {
 		return insecure.NewCredentials()
-	} else if getConfig == nil {
-		getConfig = func() *tls.Config { return config.TLS }
 	}
-	return nodeCredentials{credentials.NewTLS(getConfig()), n, getConfig}
+	return nodeCredentials{credentials.NewTLS(config.getTLS()), n}
 }
 
 func (c nodeCredentials) Clone() credentials.TransportCredentials { return c }
 
 func (c nodeCredentials) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, info, err := credentials.NewTLS(c.getConfig()).ClientHandshake(ctx, authority, raw)
+	conn, info, err := credentials.NewTLS(c.node.client.config.getTLS()).ClientHandshake(ctx, authority, raw)
 	if err != nil {
 		dial.Demote(raw.RemoteAddr())
 		c.node.recordHandshake(err)

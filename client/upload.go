@@ -180,7 +180,7 @@ func (u *upload) stage(ctx context.Context, target *node) (api.Log_UploadClient,
 	if err := u.turn.waitToStage(ctx); err != nil {
 		return nil, nil, err
 	}
-	connection, err := target.getConnection(target.chooseBulkConnection(ctx))
+	connection, err := target.getConnection(transferConnection)
 	if err != nil {
 		return nil, nil, err
 	}

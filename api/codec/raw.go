@@ -3,6 +3,7 @@ package codec
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -10,6 +11,9 @@ import (
 
 // dataField is the field number of UploadRequest.data and ReadRecordResponse.data.
 const dataField = 2
+
+// ErrNotData is the error of BorrowData for a message that has other fields than data.
+var ErrNotData = errors.New("the message is not a data message")
 
 // Raw is an encoded message in pooled buffers. Pass a *Raw to SendMsg or
 // RecvMsg to move payload bytes without an allocation or an extra copy.
@@ -55,6 +59,20 @@ func (r *Raw) OpenData(reader *mem.Reader) bool {
 	reader.Reset(r.buffers)
 	_, err := reader.Discard(len(header))
 	return err == nil
+}
+
+// BorrowData passes use the value of the data field, which is valid only during the call. It copies
+// nothing for a message of NewDataMessage. A message that OpenData does not accept is an error.
+func (r *Raw) BorrowData(use func(data []byte) error) error {
+	var reader mem.Reader
+	if !r.OpenData(&reader) {
+		return ErrNotData
+	}
+	defer reader.Close()
+	if last := r.buffers[len(r.buffers)-1].ReadOnlyData(); len(last) >= reader.Remaining() {
+		return use(last[len(last)-reader.Remaining():])
+	}
+	return r.Borrow(func(encoded []byte) error { return use(encoded[len(encoded)-reader.Remaining():]) })
 }
 
 // Len returns the encoded size in bytes.

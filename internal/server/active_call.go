@@ -246,6 +246,21 @@ func (c *activeCall) releaseResponse(sizeBytes int64) {
 	})
 }
 
+// writeResponse passes body, whose memory is charged already, in steps to write, which returns once a step has left the process.
+func (c *activeCall) writeResponse(body []byte, write func([]byte) error) error {
+	// The byte that is charged here makes a blocked write count as a stall.
+	c.responses.Overdraw(1)
+	c.holdResponse(1, getStallDeadline(int64(len(body))))
+	defer c.releaseResponse(1)
+	for data := range slices.Chunk(body, progressStepBytes) {
+		if err := write(data); err != nil {
+			return err
+		}
+		c.recordSendProgress()
+	}
+	return nil
+}
+
 // buildResponse runs build with the call's response charge; see memory.Charge.Build.
 func (c *activeCall) buildResponse(ctx context.Context, build func(*memory.Charge) error) error {
 	return c.memory.convertShortage(c.response.Build(ctx, func() error { return build(&c.response) }))

@@ -133,6 +133,9 @@ func (c *grpcCall) admitMessage(sizeBytes int64) error {
 
 func (c *grpcCall) readBody(sizeBytes int64) (mem.BufferSlice, error) {
 	c.startReceiving(sizeBytes)
+	if c.method == api.Log_Upload_FullMethodName && sizeBytes > maxUnchargedBytes {
+		getSession(c.ctx).flow.MarkReceiving()
+	}
 	body, err := c.readPieces(sizeBytes)
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "the stream ended within a message of %d bytes", sizeBytes)

@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -151,21 +150,13 @@ func (r *httpRead) writeMessage(response *api.ReadRecordResponse) error {
 
 // writeBody writes body, which the call's response charge or a reader's must hold.
 func (c *call) writeBody(body []byte) error {
-	// The byte that is charged here makes a blocked write count as a stall.
-	active := getActiveCall(c.request.Context())
-	active.responses.Overdraw(1)
-	active.holdResponse(1, getStallDeadline(int64(len(body))))
-	defer active.releaseResponse(1)
-	for data := range slices.Chunk(body, progressStepBytes) {
-		if err := http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(transferIdleTimeout)); err != nil {
-			return err
+	return getActiveCall(c.request.Context()).writeResponse(body, func(data []byte) error {
+		err := http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(transferIdleTimeout))
+		if err == nil {
+			_, err = c.writer.Write(data)
 		}
-		if _, err := c.writer.Write(data); err != nil {
-			return err
-		}
-		active.recordSendProgress()
-	}
-	return nil
+		return err
+	})
 }
 
 func (r *httpRead) writeHeaders() {

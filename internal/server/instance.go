@@ -82,7 +82,7 @@ func (s *server) openInstance() (*instance, error) {
 		grpcListener: newConnListener(), health: health.NewServer(), stopping: stopping,
 	}
 	i.log = &logService{
-		node: opened, address: config.Advertise, limits: s.limits, metrics: s.metrics, stopping: i.stopping,
+		node: opened, address: config.Advertise, limits: s.limits, payloads: &s.payloads, metrics: s.metrics, stopping: i.stopping,
 		exportDirectory: config.ExportDirectory, linkSlots: semaphore.NewWeighted(maxLinkCount),
 	}
 	i.router = newRouter(i)

@@ -34,6 +34,8 @@ const (
 // limits holds the node-wide bounds on what clients can occupy.
 type limits struct {
 	connections, overflowConnections, peerConnections, uploads, streams, appendStreams, subscriptions *slotLimit
+	// payloadConnections limits their part of connections, because a client can do without them.
+	payloadConnections *slotLimit
 	// appendBytes limits the appends that are accepted and not yet answered (I8). It applies backpressure; the other limits refuse.
 	appendBytes *semaphore.Weighted
 	// sideloadedBytes limits the part of appendBytes that sideloaded records hold during their transfers to maxSideloadedBytes.
@@ -54,6 +56,7 @@ func newLimits(config Config, budget memory.Budget, descriptors memory.Descripto
 	return &limits{
 		budget:              budget,
 		connections:         newLimit("connections", connectionCount),
+		payloadConnections:  newLimit("payload connections", connectionCount/8),
 		overflowConnections: newLimit("control connections", min(maxOverflowConnections, descriptors.PendingCount/8)),
 		peerConnections:     newLimit("peer connections", min(maxPeerConnections, descriptors.PeerCount)),
 		uploads:             newLimit("uploads", min(config.MaxUploads, descriptors.UploadCount)),

@@ -32,6 +32,7 @@ type logService struct {
 	node     *node.Node
 	address  string
 	limits   *limits
+	payloads *payloadEndpoint
 	metrics  *metrics
 	stopping <-chan struct{}
 
@@ -212,8 +213,33 @@ func (l *logService) ReadRecord(request *api.ReadRecordRequest, stream api.Log_R
 		if call := getGRPCCall(stream.Context()); call.router != nil {
 			return call.routeReadRecord(request, readLocally, send)
 		}
-		return readLocally(stream.Context(), request, func(response *api.ReadRecordResponse) error { return send(response) })
+		return l.sendRecord(getGRPCCall(stream.Context()), request, send)
 	})
+}
+
+// sendRecord sends the data of a sideloaded record on the request's payload connection, if it has one.
+func (l *logService) sendRecord(call *grpcCall, request *api.ReadRecordRequest, send func(message any) error) error {
+	var borrowed *borrowedConnection
+	err := l.readRecord(call.ctx, request, nil, func(response *api.ReadRecordResponse) error {
+		data := response.Data
+		if response.Record.GetSideloaded() {
+			response.PayloadEndpointId = l.payloads.getOfferedID(call)
+			if borrowed = l.payloads.borrowConnection(call, request.PayloadConnectionId); borrowed != nil {
+				response.Data, response.UsesPayloadConnection = nil, true
+				if err := send(response); err != nil {
+					return err
+				}
+			}
+		}
+		if borrowed == nil {
+			return send(response)
+		}
+		return borrowed.writeDownload(data)
+	})
+	if borrowed != nil {
+		borrowed.finishDownload()
+	}
+	return err
 }
 
 func (l *logService) Execute(ctx context.Context, request *api.CommandRequest) (_ *api.GroupStatus, err error) {

@@ -44,7 +44,7 @@ func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c nodeCollector) Collect(samples chan<- prometheus.Metric) {
 	w, s := sampleWriter(samples), c.server
-	for _, limit := range []*slotLimit{s.limits.connections, s.limits.uploads, s.limits.streams, s.limits.appendStreams, s.limits.subscriptions} {
+	for _, limit := range []*slotLimit{s.limits.connections, s.limits.payloadConnections, s.limits.uploads, s.limits.streams, s.limits.appendStreams, s.limits.subscriptions} {
 		w.writeGauge("limit_used", "Slots in use.", uint64(limit.used.Load()), "resource", limit.resource)
 		w.writeGauge("limit_capacity", "Slots beyond which requests are refused.", uint64(limit.capacity), "resource", limit.resource)
 	}

@@ -59,6 +59,7 @@ type server struct {
 	limits        *limits
 	clientMemory  *clientMemory
 	pending       pendingConnections
+	payloads      payloadEndpoint
 	metrics       *metrics
 
 	httpServer   *http.Server
@@ -155,6 +156,7 @@ func newServer(config Config) (*server, error) {
 		config: config, budget: budget, fs: vfs.Default, httpListener: newConnListener(),
 		clientMemory: newClientMemory(config.Advertise, budget),
 		pending:      pendingConnections{capacity: min(descriptors.PendingCount, maxPendingCount)},
+		payloads:     payloadEndpoint{id: generateID()},
 	}
 	s.limits = newLimits(config, budget, descriptors, s.clientMemory)
 	s.dialer.LookupHost = config.lookupHost

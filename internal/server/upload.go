@@ -14,11 +14,14 @@ import (
 )
 
 // uploadStream runs the protocol described at api.UploadRequest. It is also the
-// io.Reader of the record's bytes, which it copies once: from gRPC's frame
-// buffers into the buffer that the node passes to Read.
+// io.Reader of the record's bytes, which it copies from gRPC's frame buffers, or
+// reads from a payload connection, into the buffer that the node passes to Read.
 type uploadStream struct {
-	stream api.Log_UploadServer
-	guard  idleGuard
+	stream   api.Log_UploadServer
+	guard    idleGuard
+	payloads *payloadEndpoint
+	// borrowed is nil unless the next bytes arrive on a payload connection.
+	borrowed *borrowedConnection
 	// data holds the unread bytes of the current data message.
 	data mem.Reader
 	// finish is set once the finish message has arrived.
@@ -36,7 +39,7 @@ func (l *logService) Upload(stream api.Log_UploadServer) error {
 	}
 	return runWithIdleGuard(&getActiveCall(stream.Context()).activity, func(guard idleGuard) error {
 		defer l.limits.uploads.release()
-		return l.runUpload(&uploadStream{stream: stream, guard: guard})
+		return l.runUpload(&uploadStream{stream: stream, guard: guard, payloads: l.payloads})
 	})
 }
 
@@ -105,8 +108,9 @@ func (l *logService) receiveUpload(u *uploadStream, upload *node.Upload, header 
 }
 
 func (u *uploadStream) sendReady() {
+	ready := &api.UploadReady{PayloadEndpointId: u.payloads.getOfferedID(getGRPCCall(u.stream.Context()))}
 	// If the send fails, so does the next receive, which reports it.
-	_ = u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Ready{Ready: &api.UploadReady{}}})
+	_ = u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Ready{Ready: ready}})
 }
 
 func (u *uploadStream) sendResult(result *api.AppendResponse) error {
@@ -114,7 +118,6 @@ func (u *uploadStream) sendResult(result *api.AppendResponse) error {
 }
 
 func (u *uploadStream) receiveEncoded(timeout time.Duration, raw *codec.Raw) error {
-	getSession(u.stream.Context()).flow.MarkReceiving()
 	err := u.guard.call(timeout, func() error { return u.stream.RecvMsg(raw) })
 	if errors.Is(err, io.EOF) {
 		// This must not be io.EOF, which would end the record early and validly.
@@ -169,7 +172,8 @@ func (u *uploadStream) receiveHeader() (*api.UploadHeader, error) {
 }
 
 // Read returns the record's bytes, and io.EOF after the finish message.
-func (u *uploadStream) Read(buffer []byte) (int, error) {
+func (u *uploadStream) Read(buffer []byte) (count int, err error) {
+	defer func() { u.prefixBytes -= count }()
 	if call := getGRPCCall(u.stream.Context()); u.prefixBytes <= 0 && !call.isAdmittedUpload {
 		call.isAdmittedUpload = true
 		// The node that forwards an upload waits for a second ready after the prefix.
@@ -178,17 +182,38 @@ func (u *uploadStream) Read(buffer []byte) (int, error) {
 		}
 	}
 	for u.data.Remaining() == 0 && u.finish == nil {
-		request, err := u.receiveMessage(transferIdleTimeout)
-		if err != nil {
-			return 0, err
+		if u.borrowed == nil {
+			err = u.receiveDataStep()
+		} else if err = u.guard.call(transferIdleTimeout, func() (err error) {
+			count, err = u.borrowed.readUpload(buffer)
+			return err
+		}); errors.Is(err, io.EOF) {
+			u.borrowed, err = nil, nil
 		}
-		if u.finish = request.GetFinish(); request != nil && u.finish == nil {
-			return 0, newProtocolError("expected data or finish")
+		if count > 0 || err != nil {
+			return count, err
 		}
 	}
-	count, err := u.data.Read(buffer)
-	u.prefixBytes -= count
-	return count, err
+	return u.data.Read(buffer)
+}
+
+// receiveDataStep sets u.data, u.borrowed or u.finish from the next message.
+func (u *uploadStream) receiveDataStep() error {
+	request, err := u.receiveMessage(transferIdleTimeout)
+	if request == nil {
+		return err
+	}
+	switch step := request.Step.(type) {
+	case *api.UploadRequest_Finish:
+		u.finish = step.Finish
+	case *api.UploadRequest_PayloadConnectionId:
+		if u.borrowed = u.payloads.borrowConnection(getGRPCCall(u.stream.Context()), step.PayloadConnectionId); u.borrowed == nil {
+			return newPayloadConnectionError(errors.New("payload_connection_id names no unused connection of this caller"))
+		}
+	default:
+		return newProtocolError("expected data or finish")
+	}
+	return nil
 }
 
 // receiveCommit waits for commit. A finish message can precede it if the node

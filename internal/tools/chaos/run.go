@@ -15,8 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
@@ -91,7 +89,7 @@ func (r *runner) runOnCluster(ctx context.Context) error {
 			r.members = append(r.members, &member{Node: node, report: r.report})
 			r.events.Printf("node %d listens on %s and advertises %s", node.Index, node.Address, node.Advertise)
 		}
-		clientConfig = client.Config{Addresses: r.network.GetAddresses(), DialOptions: []grpc.DialOption{grpc.WithContextDialer(r.network.DialDirectly)}}
+		clientConfig = client.Config{Addresses: r.network.GetAddresses(), Dial: r.network.DialDirectly}
 	}
 	connection, err := client.New(clientConfig)
 	if err != nil {

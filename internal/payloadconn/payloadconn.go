@@ -1,0 +1,106 @@
+// Package payloadconn is the wire format of a payload connection, which carries the data of one
+// Upload or ReadRecord call at a time, beside the call's gRPC stream. gRPC copies each received byte twice,
+// in frames of 16 KiB. Here the kernel copies it straight into the buffer that goes to the disk or the caller.
+//
+//	client: Magic | endpoint ID u64      the node process that the gRPC stream has named
+//	node:   connection ID u64            or it closes the connection
+//	then, for each call that names the connection ID, from the sender of the record:
+//	        (length u32 | data)... | length 0
+//
+// Integers are big-endian. The record's digest covers the data, so frames have no checksum.
+// Everything else, including every error, stays on the gRPC stream. A call that fails closes the connection.
+package payloadconn
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+)
+
+const (
+	// Magic starts a payload connection. No HTTP, HTTP/2, TLS or peer stream starts with its first byte.
+	Magic = "\x01SIDELOG"
+	// Protocol is the ALPN identifier of a payload connection.
+	Protocol = "sidelog-payload"
+
+	headerBytes = 4
+)
+
+func encodeHello(endpointID uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(Magic), endpointID)
+}
+
+// Open is the client's side of the handshake.
+func Open(conn io.ReadWriter, endpointID uint64) (connectionID uint64, err error) {
+	if _, err = conn.Write(encodeHello(endpointID)); err == nil {
+		err = binary.Read(conn, binary.BigEndian, &connectionID)
+	}
+	return connectionID, err
+}
+
+// Accept is the node's side of the handshake. It fails unless the client names endpointID.
+func Accept(conn io.ReadWriter, endpointID, connectionID uint64) error {
+	expected := encodeHello(endpointID)
+	hello := make([]byte, len(expected))
+	if _, err := io.ReadFull(conn, hello); err != nil {
+		return err
+	}
+	if string(hello) != string(expected) {
+		return fmt.Errorf("payload connection starts with %x, expected %x", hello, expected)
+	}
+	return binary.Write(conn, binary.BigEndian, connectionID)
+}
+
+// WriteFrame sends data in one system call if conn is a TCP connection. Empty data ends the call's frames.
+func WriteFrame(conn io.Writer, data []byte) error {
+	_, err := (&net.Buffers{binary.BigEndian.AppendUint32(nil, uint32(len(data))), data}).WriteTo(conn)
+	return err
+}
+
+// Reader reads the frames of consecutive calls from Source, without a buffer.
+type Reader struct {
+	Source io.Reader
+	header [headerBytes]byte
+	// remainingBytes is the unread part of the current frame, if hasHeader.
+	remainingBytes int
+	hasHeader      bool
+}
+
+// WaitForFrame returns the number of unread bytes in the current frame, which is 0 only at the end of a call's frames.
+func (r *Reader) WaitForFrame() (remainingBytes int, err error) {
+	if !r.hasHeader {
+		if _, err := io.ReadFull(r.Source, r.header[:]); err != nil {
+			return 0, convertEOF(err)
+		}
+		r.remainingBytes, r.hasHeader = int(binary.BigEndian.Uint32(r.header[:])), true
+	}
+	return r.remainingBytes, nil
+}
+
+// IsWithinFrame reports whether the last Read has left bytes of its frame.
+func (r *Reader) IsWithinFrame() bool { return r.remainingBytes > 0 }
+
+// Read returns io.EOF once at the end of each call's frames, and never because Source has ended.
+func (r *Reader) Read(buffer []byte) (int, error) {
+	remainingBytes, err := r.WaitForFrame()
+	if err != nil {
+		return 0, err
+	}
+	if remainingBytes == 0 {
+		r.hasHeader = false
+		return 0, io.EOF
+	}
+	sizeBytes, err := r.Source.Read(buffer[:min(len(buffer), remainingBytes)])
+	r.remainingBytes -= sizeBytes
+	r.hasHeader = r.remainingBytes > 0
+	return sizeBytes, convertEOF(err)
+}
+
+func convertEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}

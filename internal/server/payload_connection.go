@@ -1,0 +1,192 @@
+package server
+
+// A payload connection (package payloadconn) moves only bytes. The gRPC call that
+// borrows it is authorized, admitted, charged and answered like one that sends data messages.
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/payloadconn"
+	"github.com/milvale/sidelog/internal/security"
+)
+
+// payloadEndpoint holds the payload connections of this process.
+type payloadEndpoint struct {
+	// id tells a client that a new connection has reached the process that runs its call.
+	id uint64
+	// connections maps connection IDs to *payloadConnection.
+	connections sync.Map
+}
+
+type payloadConnection struct {
+	*session
+	isBorrowed atomic.Bool
+	// Between uploads, servePayloads waits on reader, and so notices a closed connection. It sends on hasFrames when
+	// an upload's first frame arrives, and leaves reader to that upload until uploadEnded. It closes hasFrames when it returns.
+	reader                 payloadconn.Reader
+	hasFrames, uploadEnded chan struct{}
+	// close ends servePayloads.
+	close context.CancelFunc
+}
+
+// generateID returns an unpredictable nonzero ID.
+func generateID() uint64 {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // It never fails.
+	return binary.BigEndian.Uint64(random[:]) | 1
+}
+
+// servePayloads offers the connection of caller to gRPC calls until it fails or ctx ends.
+// It returns an error only if it refuses the connection, and the client then sends data messages.
+func (s *server) servePayloads(ctx context.Context, caller *session) error {
+	if err := cmp.Or(caller.refusal, caller.identity.AuthorizeAny(security.RoleRead)); err != nil {
+		return err
+	}
+	if err := s.limits.payloadConnections.acquire(); err != nil {
+		return err
+	}
+	defer s.limits.payloadConnections.release()
+	release, err := s.acquireConnection(caller)
+	if err != nil {
+		return err
+	}
+	defer release()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { caller.socket.Close() })
+	id, c := generateID(), &payloadConnection{
+		session: caller, reader: payloadconn.Reader{Source: caller.Conn},
+		hasFrames: make(chan struct{}), uploadEnded: make(chan struct{}, 1), close: cancel,
+	}
+	defer close(c.hasFrames)
+	s.payloads.connections.Store(id, c)
+	defer s.payloads.connections.Delete(id)
+	timer := time.AfterFunc(handshakeTimeout, cancel)
+	err = payloadconn.Accept(caller.Conn, s.payloads.id, id)
+	if timer.Stop(); err != nil {
+		return err
+	}
+	caller.removePending()
+	limitUnsentBytes(caller.socket)
+	for c.passNextUpload(ctx) {
+	}
+	return nil
+}
+
+// passNextUpload reports whether an upload has read all frames that the client sends next.
+func (c *payloadConnection) passNextUpload(ctx context.Context) bool {
+	if _, err := c.reader.WaitForFrame(); err != nil {
+		return false
+	}
+	select {
+	case c.hasFrames <- struct{}{}:
+	case <-time.After(transferIdleTimeout):
+		return false
+	case <-ctx.Done():
+		return false
+	}
+	select {
+	case <-c.uploadEnded:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// getOfferedID returns the endpoint ID for the responses of call. It is 0 if another node may take part in call.
+func (e *payloadEndpoint) getOfferedID(call *grpcCall) uint64 {
+	if call.router != nil || getSession(call.ctx).origin != nil {
+		return 0
+	}
+	return e.id
+}
+
+// borrowedConnection is one call's use of a payload connection. The end of the call closes the connection, unless release precedes it.
+type borrowedConnection struct {
+	*payloadConnection
+	call        *grpcCall
+	stopClosing func() bool
+	// isReading is set once the call has received from hasFrames.
+	isReading bool
+}
+
+// borrowConnection returns nil unless connectionID names an unused connection with the identity of the caller.
+func (e *payloadEndpoint) borrowConnection(call *grpcCall, connectionID uint64) *borrowedConnection {
+	value, _ := e.connections.Load(connectionID)
+	c, exists := value.(*payloadConnection)
+	if !exists || e.getOfferedID(call) == 0 || c.identity.Name != call.caller.identity.Name || c.isBorrowed.Swap(true) {
+		return nil
+	}
+	return &borrowedConnection{payloadConnection: c, call: call, stopClosing: context.AfterFunc(call.ctx, c.close)}
+}
+
+// release requires that all frames of the call have been read or written.
+func (b *borrowedConnection) release() {
+	if b.stopClosing() {
+		if b.isReading {
+			b.uploadEnded <- struct{}{}
+		}
+		b.isBorrowed.Store(false)
+	}
+}
+
+// readUpload fills buffer from the current frame of an upload. After the last frame it releases the connection and returns io.EOF.
+func (b *borrowedConnection) readUpload(buffer []byte) (sizeBytes int, _ error) {
+	b.flow.MarkReceiving()
+	if !b.isReading {
+		if _, b.isReading = <-b.hasFrames; !b.isReading {
+			return 0, newPayloadConnectionError(io.ErrUnexpectedEOF)
+		}
+	}
+	// TLS yields 16 KiB at a time. Like a data message, a frame shows its progress only through the call's activity.
+	for {
+		readBytes, err := b.reader.Read(buffer[sizeBytes:])
+		if errors.Is(err, io.EOF) {
+			b.release()
+			return 0, err
+		}
+		b.call.activity.Record()
+		if sizeBytes += readBytes; err != nil || sizeBytes == len(buffer) || !b.reader.IsWithinFrame() {
+			return sizeBytes, newPayloadConnectionError(err)
+		}
+	}
+}
+
+// writeDownload sends the next bytes of a download.
+func (b *borrowedConnection) writeDownload(data []byte) error {
+	return b.call.writeResponse(data, b.writeFrame)
+}
+
+// finishDownload ends the frames of a download, whether or not the record is complete.
+func (b *borrowedConnection) finishDownload() {
+	if b.writeFrame(nil) == nil {
+		b.release()
+	}
+}
+
+// writeFrame closes the connection if it fails, because a part of the frame may have been sent.
+func (b *borrowedConnection) writeFrame(data []byte) error {
+	_ = b.SetWriteDeadline(time.Now().Add(transferIdleTimeout)) // It fails only on a closed connection, which the write reports.
+	err := payloadconn.WriteFrame(b.Conn, data)
+	if err != nil {
+		b.close()
+	}
+	return newPayloadConnectionError(err)
+}
+
+// newPayloadConnectionError returns a refusal that a client retries, or nil if cause is nil.
+func newPayloadConnectionError(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the payload connection failed: %v", cause)
+}

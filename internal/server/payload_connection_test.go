@@ -1,0 +1,274 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/payloadconn"
+)
+
+// payloadDialer counts the bytes of a Go client's payload connections, and can fail them.
+type payloadDialer struct {
+	sentBytes, receivedBytes, dialCount atomic.Int64
+	// onData, if set, runs once, when a connection has moved 1 MiB.
+	onData     func(net.Conn)
+	onDataOnce sync.Once
+	isRefusing bool
+	conns      sync.Map
+}
+
+type observedConn struct {
+	net.Conn
+	dialer         *payloadDialer
+	hasWritten     bool
+	isPayload      atomic.Bool
+	connMovedBytes atomic.Int64
+}
+
+func (d *payloadDialer) dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return &observedConn{Conn: conn, dialer: d}, err
+}
+
+func (c *observedConn) Write(data []byte) (int, error) {
+	// A TLS client names its protocols in plaintext.
+	if !c.hasWritten && (bytes.HasPrefix(data, []byte(payloadconn.Magic)) || bytes.Contains(data, []byte(payloadconn.Protocol))) {
+		c.isPayload.Store(true)
+		c.dialer.conns.Store(c, nil)
+		if c.dialer.dialCount.Add(1); c.dialer.isRefusing {
+			c.Close()
+		}
+	}
+	c.hasWritten = true
+	sizeBytes, err := c.Conn.Write(data)
+	c.recordBytes(&c.dialer.sentBytes, sizeBytes)
+	return sizeBytes, err
+}
+
+func (c *observedConn) Read(buffer []byte) (int, error) {
+	sizeBytes, err := c.Conn.Read(buffer)
+	c.recordBytes(&c.dialer.receivedBytes, sizeBytes)
+	return sizeBytes, err
+}
+
+func (c *observedConn) recordBytes(total *atomic.Int64, sizeBytes int) {
+	if c.isPayload.Load() {
+		total.Add(int64(sizeBytes))
+		if c.connMovedBytes.Add(int64(sizeBytes)) > 1<<20 && c.dialer.onData != nil {
+			c.dialer.onDataOnce.Do(func() { c.dialer.onData(c.Conn) })
+		}
+	}
+}
+
+func (c *testCluster) openGoGroup(t *testing.T, name string, config client.Config) (context.Context, *client.Group) {
+	config.Addresses, config.TLS = c.addresses, c.tls
+	ctx, goClient := newGoClient(t, config)
+	groups, err := goClient.CreateGroups(ctx, []string{name}, 3)
+	require.NoError(t, err)
+	return ctx, groups[0]
+}
+
+func uploadAndDownload(ctx context.Context, group *client.Group, data []byte) error {
+	result, err := group.Upload(ctx, bytes.NewReader(data), int64(len(data)))
+	if err == nil {
+		// The client compares the bytes with the record's digest.
+		var record *api.Record
+		if record, err = group.ReadRecord(ctx, result.Offset, io.Discard, client.ReadOptions{}); err == nil && !bytes.Equal(record.Digest, api.ComputeDigest(data)) {
+			err = assert.AnError
+		}
+	}
+	return err
+}
+
+func (c *testCluster) waitForPayloadConnections(expectedCount string, addresses ...string) {
+	for _, address := range addresses {
+		waitUntil(c.t, func(check *assert.CollectT) {
+			require.Contains(check, string(c.send("GET", address, "/metrics", nil).body), `sidelog_limit_used{resource="payload connections"} `+expectedCount+"\n")
+		})
+	}
+}
+
+func TestGoClientMovesDataOnPayloadConnections(t *testing.T) {
+	t.Parallel()
+	data := generateBytes(1, 9<<20+5)
+	for name, config := range map[string]Config{"Plaintext": {}, "TLS": {CertDirectory: createCertificates(t).OutputDirectory}} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, config)
+			t.Run("BothDirections", func(t *testing.T) {
+				var dialer payloadDialer
+				ctx, group := c.openGoGroup(t, "both", client.Config{Dial: dialer.dial})
+				var transfers errgroup.Group
+				for _, sizeBytes := range []int{0, 100 << 10, api.SideloadThresholdBytes, 1 << 20, len(data), len(data)} {
+					transfers.Go(func() error { return uploadAndDownload(ctx, group, data[:sizeBytes]) })
+				}
+				require.NoError(t, transfers.Wait())
+				require.Greater(t, dialer.sentBytes.Load(), int64(len(data)))
+				require.Greater(t, dialer.receivedBytes.Load(), int64(2*len(data)))
+				result, err := group.UploadStream(ctx, newChunkedBody(data))
+				require.NoError(t, err)
+
+				var reader payloadDialer
+				ctx, group = c.openGoGroup(t, "both", client.Config{Dial: reader.dial})
+				for range 3 {
+					var downloaded bytes.Buffer
+					_, err = group.ReadRecord(ctx, result.Offset, &downloaded, client.ReadOptions{Address: c.addresses[0], Follower: true, MinOffset: result.Offset + 1})
+					require.NoError(t, err)
+					require.True(t, bytes.Equal(data, downloaded.Bytes()))
+				}
+				require.Greater(t, reader.receivedBytes.Load(), int64(3*len(data)))
+				require.EqualValues(t, 1, reader.dialCount.Load())
+			})
+			c.waitForPayloadConnections("0", c.addresses...)
+
+			t.Run("BrokenConnectionIsRetried", func(t *testing.T) {
+				dialer := &payloadDialer{onData: func(conn net.Conn) { conn.Close() }}
+				ctx, group := c.openGoGroup(t, "broken", client.Config{Dial: dialer.dial})
+				require.NoError(t, uploadAndDownload(ctx, group, data))
+				require.GreaterOrEqual(t, dialer.dialCount.Load(), int64(2))
+				dialer = &payloadDialer{onData: dialer.onData}
+				ctx, group = c.openGoGroup(t, "broken", client.Config{Dial: dialer.dial})
+				var downloaded bytes.Buffer
+				_, err := group.ReadRecord(ctx, 0, &downloaded, client.ReadOptions{})
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(data, downloaded.Bytes()))
+				require.Positive(t, dialer.dialCount.Load())
+				status, err := group.GetStatus(ctx, client.ReadOptions{})
+				require.NoError(t, err)
+				require.EqualValues(t, 1, status.NextOffset)
+			})
+			t.Run("ClosedIdleConnectionFailsNoStream", func(t *testing.T) {
+				var dialer payloadDialer
+				ctx, group := c.openGoGroup(t, "idle", client.Config{Dial: dialer.dial})
+				require.NoError(t, uploadAndDownload(ctx, group, data))
+				for conn := range dialer.conns.Range {
+					conn.(*observedConn).Close()
+				}
+				_, err := group.UploadStream(ctx, newChunkedBody(data))
+				require.NoError(t, err)
+			})
+			t.Run("RefusedConnectionLeavesDataMessages", func(t *testing.T) {
+				dialer := &payloadDialer{isRefusing: true}
+				ctx, group := c.openGoGroup(t, "refused", client.Config{Dial: dialer.dial})
+				require.NoError(t, uploadAndDownload(ctx, group, data))
+				require.Positive(t, dialer.dialCount.Load())
+				require.Zero(t, dialer.sentBytes.Load())
+			})
+			t.Run("DialerOfDialOptionsIsNotBypassed", func(t *testing.T) {
+				var bypass, tunnel payloadDialer
+				ctx, group := c.openGoGroup(t, "tunnel", client.Config{Dial: bypass.dial, DialOptions: []grpc.DialOption{grpc.WithContextDialer(tunnel.dial)}})
+				require.NoError(t, uploadAndDownload(ctx, group, data))
+				require.Zero(t, bypass.dialCount.Load())
+			})
+			c.waitForPayloadConnections("0", c.addresses...)
+		})
+	}
+}
+
+// openPayloadConnection returns an error if the node refuses the connection.
+func (c testCaller) openPayloadConnection(address string, endpointID uint64) (net.Conn, uint64, error) {
+	conn, err := net.Dial("tcp", address)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { conn.Close() })
+	require.NoError(c.t, conn.SetDeadline(time.Now().Add(2*waitTimeout)))
+	if config := c.tls.Clone(); config != nil {
+		config.NextProtos, config.ServerName = []string{payloadconn.Protocol}, getHost(address)
+		conn = tls.Client(conn, config)
+	}
+	id, err := payloadconn.Open(conn, endpointID)
+	return conn, id, err
+}
+
+// directLog is a stub whose calls no node forwards.
+type directLog struct{ api.LogClient }
+
+func (l directLog) Upload(ctx context.Context, options ...grpc.CallOption) (api.Log_UploadClient, error) {
+	return l.LogClient.Upload(metadata.AppendToOutgoingContext(ctx, api.RoutingKey, api.RoutingDirect), options...)
+}
+
+func (u testUpload) sendConnectionID(id uint64) {
+	u.send(&api.UploadRequest{Step: &api.UploadRequest_PayloadConnectionId{PayloadConnectionId: id}})
+}
+
+func TestPayloadConnectionRefusals(t *testing.T) {
+	t.Parallel()
+	directory := createCertificates(t).OutputDirectory
+	c := startCluster(t, Config{CertDirectory: directory, MaxConnections: 64})
+	writer, data := newTLSCaller(t, directory, "writer"), generateBytes(1, 1<<20)
+	leader, follower := c.createGroup(c.addresses[0], "team.a")
+	log := directLog{api.NewLogClient(writer.dial(leader))}
+	begin := func(log api.LogClient) (testUpload, uint64) {
+		upload := beginUpload(t, log, &api.UploadHeader{Group: "team.a", SizeBytes: new(uint64(len(data)))})
+		return upload, upload.receive().GetReady().PayloadEndpointId
+	}
+	requireRefusal := func(upload testUpload, code api.Code) {
+		t.Helper()
+		failure := api.AsError(upload.receiveError())
+		require.Equal(t, []any{code, api.Outcome_OUTCOME_REFUSED}, []any{failure.Code, failure.Outcome}, failure.Message)
+	}
+
+	upload, endpointID := begin(api.NewLogClient(writer.dial(follower)))
+	require.Zero(t, endpointID, "a forwarded upload")
+	upload.cancel()
+	upload, endpointID = begin(log)
+	for name, caller := range map[string]testCaller{"anonymous": {t: t, tls: &tls.Config{RootCAs: c.tls.RootCAs}}, "plaintext": {t: t}} {
+		_, _, err := caller.openPayloadConnection(leader, endpointID)
+		require.Error(t, err, name)
+	}
+	_, _, err := writer.openPayloadConnection(follower, endpointID)
+	require.Error(t, err, "another node")
+	conn, id, err := c.openPayloadConnection(leader, endpointID)
+	require.NoError(t, err)
+	upload.sendConnectionID(id) // It belongs to another certificate.
+	requireRefusal(upload, api.Code_CODE_UNAVAILABLE)
+	conn.Close()
+
+	for name, test := range map[string]struct {
+		frames [][]byte
+		code   api.Code
+	}{
+		"no frame":     {nil, api.Code_CODE_UNAVAILABLE},
+		"no end frame": {[][]byte{data}, api.Code_CODE_UNAVAILABLE},
+		"too long":     {[][]byte{data, {1}, nil}, api.Code_CODE_INVALID_ARGUMENT},
+		"too short":    {[][]byte{data[1:], nil}, api.Code_CODE_INVALID_ARGUMENT},
+		"other bytes":  {[][]byte{data[1:], data[:1], nil}, api.Code_CODE_DIGEST_MISMATCH},
+	} {
+		t.Log(name)
+		upload, _ = begin(log)
+		conn, id, err = writer.openPayloadConnection(leader, endpointID)
+		require.NoError(t, err)
+		upload.sendConnectionID(id)
+		for _, frame := range test.frames {
+			_ = payloadconn.WriteFrame(conn, frame) // The node may have refused the upload already.
+		}
+		if test.code == api.Code_CODE_UNAVAILABLE {
+			conn.Close()
+		}
+		upload.finish(api.ComputeDigest(data))
+		upload.commit()
+		requireRefusal(upload, test.code)
+		conn.Close()
+	}
+	require.EqualValues(t, 0, c.send("GET", leader, "/v1/groups/team.a", nil).requireJSON(http.StatusOK)["next_offset"])
+
+	c.waitForPayloadConnections("0", leader)
+	for index := range 64/8 + 1 {
+		_, _, err := writer.openPayloadConnection(leader, endpointID)
+		require.Equal(t, index == 64/8, err != nil, "connection %d: %v", index, err)
+	}
+}
