@@ -17,10 +17,10 @@ linters:
     depguard:
       rules:
         raft:
-          files: ["$all", "!$test", "!**/internal/replica/raftgroup/*", "!**/internal/storage/logstore/*"]
+          files: ["$all", "!$test"]
           deny:
             - pkg: go.etcd.io/raft
-              desc: use package raftgroup, or logstore.RaftEntry
+              desc: use package raftgroup; the library is only the oracle of its tests
         testing:
           files: ["$all", "!$test", "!**/internal/testing/**"]
           deny:

@@ -61,6 +61,7 @@ time. The [manual](../README.md#documentation) describes the present.
 ### Replication
 
 - [One boundary around Raft](design/raft-boundary.md)
+- [A Raft core of our own](design/raft-core.md)
 - [Time that a majority agrees on](design/agreed-time.md)
 - [Ticks, heartbeats and elections for 20,000 replicas](design/quiescence-and-elections.md)
 - [Raft snapshots: old configuration, current state](design/snapshots.md)

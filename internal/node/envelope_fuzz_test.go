@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // generateEnvelopes returns envelopes of every kind whose terms and indexes are near those of a new group.
@@ -29,7 +29,7 @@ func generateEnvelopes(t testing.TB, seed uint64) (encoded []byte) {
 			truncation := &pb.Truncation{BeforeOffset: draw() - 1, ThroughIndex: draw()}
 			data := encodeEntry(t, &pb.Entry{Command: &pb.Command{Kind: &pb.Command_Truncate{Truncate: truncation}}})
 			e.Kind, e.Index, e.LogTerm = raftgroup.KindAppend, 3, 2
-			e.Entries = []*raftpb.Entry{{Term: &e.Term, Type: raftpb.EntryType(draw() / 5).Enum(), Data: data}}
+			e.Entries = []logstore.RaftEntry{{Term: e.Term, Type: logstore.EntryType(draw() / 5), Data: data}}
 		case 1:
 			snapshot := &pb.Snapshot{
 				Base: &pb.Position{Index: draw(), Term: draw()}, Group: catalog.NewDescriptor(e.GroupID, "name", []uint64{1, 2, 3}),

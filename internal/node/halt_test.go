@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -50,7 +49,7 @@ func (g testGroup) injectEntry(data []byte, receivers ...*testNode) {
 		envelope := &replica.Envelope{
 			GroupID: g.id, Kind: raftgroup.KindAppend, From: g.describeReplica(sender).ReplicaId, To: g.describeReplica(n).ReplicaId,
 			Term: term, Index: last.LastIndex, LogTerm: last.LastTerm, Commit: index,
-			Entries: []*raftpb.Entry{{Index: &index, Term: &term, Type: raftpb.EntryNormal.Enum(), Data: data}},
+			Entries: []logstore.RaftEntry{{Index: index, Term: term, Type: logstore.EntryNormal, Data: data}},
 		}
 		n.workers.getWorker(g.id).post(task{run: func(set *replica.Set) { set.Receive(sender.StoreID(), envelope) }})
 	}

@@ -388,7 +388,7 @@ func (g testGroup) panicInOverwrite(n *testNode) {
 	sender, index, term := last.Group.Members[0], last.LastIndex, last.Term+1
 	envelope := &replica.Envelope{
 		GroupID: g.id, Kind: raftgroup.KindAppend, From: sender.ReplicaId, To: last.ReplicaId, Term: term, Index: index - 1, LogTerm: last.LastTerm, Commit: index + 1,
-		Entries: []*logstore.RaftEntry{logstore.NewRaftEntry(index, term, nil), logstore.NewRaftEntry(index+1, term, []byte{0xff})},
+		Entries: []logstore.RaftEntry{{Index: index, Term: term}, {Index: index + 1, Term: term, Data: []byte{0xff}}},
 	}
 	n.workers.getWorker(g.id).post(task{run: func(set *replica.Set) { set.Receive(sender.StoreId, envelope) }})
 	waitUntil(g.t, "the replica halts", func() bool { return strings.Contains(g.describeReplica(n).HaltCause, "decode entry") })

@@ -40,7 +40,7 @@ type Piece struct {
 	EstimatedBytes int64
 
 	firstIndex, lastIndex uint64
-	entries               []*logstore.RaftEntry
+	entries               []logstore.RaftEntry
 	err                   error
 	// sentIndex is the last entry that was sent, at sentTick.
 	sentIndex, sentTick uint64

@@ -35,7 +35,7 @@ func (r *replica) sweepLeader() {
 	for i := range r.leader.followers {
 		f := &r.leader.followers[i]
 		f.needsHeartbeat = f.needsHeartbeat || f.isBlocked ||
-			(min(r.raft.GetMatch(f.replicaID), r.raft.GetFollowerCommit(f.replicaID), r.raft.GetCommit()) < lastIndex && !r.leader.catchUps.isWaitingForPiece(r.raft, f))
+			(min(r.raft.GetMatch(f.replicaID), r.raft.GetFollowerCommit(f.replicaID), r.raft.GetCommit()) < lastIndex && !r.leader.catchUps.isWaitingForPiece(&r.raft, f))
 		needsRaft = needsRaft || (f.needsHeartbeat && !r.leader.isWakeQueued && r.set.Host.GetStore(f.storeID).Live)
 	}
 	for i := range r.leader.followers {

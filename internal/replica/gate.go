@@ -66,7 +66,7 @@ func (gate *gateState) admitAppend(r *replica, fromStore uint64, m *Envelope) bo
 	}
 	refused := m.CutEntries(count)
 	if r.hasEntryBefore(m) {
-		gate.block(refused[0].GetIndex(), m.Term)
+		gate.block(refused[0].Index, m.Term)
 		r.scheduleQuorumProbe()
 		r.activate()
 		gate.fetches.fetchPayloads(r, fromStore, refused, m.Commit, usesReserve)
@@ -89,7 +89,7 @@ func (gate *gateState) isQuorumWaiting(m *Envelope) bool {
 }
 
 // countStorable returns the length of the prefix of entries that can be stored, and holds its payloads.
-func (r *replica) countStorable(entries []*logstore.RaftEntry, usesReserve bool) int {
+func (r *replica) countStorable(entries []logstore.RaftEntry, usesReserve bool) int {
 	if len(entries) == 0 || r.set.Host.IsBacklogged() {
 		return 0
 	}
@@ -107,14 +107,14 @@ func (r *replica) countStorable(entries []*logstore.RaftEntry, usesReserve bool)
 	return len(entries)
 }
 
-func hasPayload(entry *logstore.RaftEntry) bool {
-	return logstore.HasBody(entry) && pb.HasPayload(entry.Data)
+func hasPayload(entry logstore.RaftEntry) bool {
+	return entry.Type == logstore.EntryNormal && pb.HasPayload(entry.Data)
 }
 
 // decodeBody leaves reporting a malformed entry to the log.
-func decodeBody(entry *logstore.RaftEntry) *pb.Entry {
+func decodeBody(entry logstore.RaftEntry) *pb.Entry {
 	body := &pb.Entry{}
-	if logstore.HasBody(entry) {
+	if entry.Type == logstore.EntryNormal {
 		_ = body.UnmarshalVTUnsafe(entry.Data)
 	}
 	return body
@@ -185,7 +185,7 @@ func (gate *gateState) tickBlocked(r *replica) bool {
 	return false
 }
 
-// drainReady brings the log, the term and the leader up to date with Raft, ahead of Process.
+// drainReady brings the term, the leader and the applied state up to date with Raft, ahead of Process.
 func (r *replica) drainReady() {
 	for r.handleReady() {
 	}

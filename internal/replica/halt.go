@@ -69,7 +69,7 @@ func (r *replica) haltIfDiverged(envelope *Envelope) bool {
 	}
 	sent := entryID{envelope.Index, envelope.LogTerm}
 	if count := min(commit-envelope.Index, uint64(len(envelope.Entries))); count > 0 {
-		sent = entryID{envelope.Index + count, envelope.Entries[count-1].GetTerm()}
+		sent = entryID{envelope.Index + count, envelope.Entries[count-1].Term}
 	}
 	// A truncated entry has term 0.
 	if ownTerm := r.getEntryID(sent.index).term; sent.term == ownTerm || (ownTerm == 0 && sent.term <= r.getEntryID(commit).term) {

@@ -230,7 +230,7 @@ func (r *replica) tickLeader() bool {
 	lastIndex := r.log.GetLast().Index
 	for i := range leader.followers {
 		f := &leader.followers[i]
-		isBehind := r.raft.GetFollowerCommit(f.replicaID) < lastIndex && !f.isBlocked && !r.leader.catchUps.isWaitingForPiece(r.raft, f)
+		isBehind := r.raft.GetFollowerCommit(f.replicaID) < lastIndex && !f.isBlocked && !r.leader.catchUps.isWaitingForPiece(&r.raft, f)
 		isAwaited := (f.needsHeartbeat || isBehind) && r.set.Host.GetStore(f.storeID).Live
 		isUnsettled = isUnsettled || isAwaited
 		if isAwaited && (f.needsHeartbeat || (!f.hasResponded && r.raft.GetMatch(f.replicaID) < leader.tickedIndex)) {

@@ -40,7 +40,7 @@ type payloadFetches struct {
 }
 
 // fetchPayloads starts fetching the first missing payloads of entries.
-func (f *payloadFetches) fetchPayloads(r *replica, leaderStore uint64, entries []*logstore.RaftEntry, commit uint64, usesReserve bool) {
+func (f *payloadFetches) fetchPayloads(r *replica, leaderStore uint64, entries []logstore.RaftEntry, commit uint64, usesReserve bool) {
 	if !usesReserve && r.set.Host.GetStore(r.set.StoreID).Space >= disk.SpaceExhausted {
 		return
 	}
@@ -63,10 +63,10 @@ func (f *payloadFetches) fetchPayloads(r *replica, leaderStore uint64, entries [
 			f.list = append(f.list, fetch)
 		}
 		// A retry at a new leader may have moved the payload to another index.
-		fetch.index, fetch.term, fetch.leaderStore, fetch.commitCheckTick = entry.GetIndex(), entry.GetTerm(), leaderStore, 0
+		fetch.index, fetch.term, fetch.leaderStore, fetch.commitCheckTick = entry.Index, entry.Term, leaderStore, 0
 		fetch.usesReserve = usesReserve
 		isRunning, isUncommitted := fetch.cancel != nil, fetch.index > commit
-		isStuck := isUncommitted && (isRepeated || entry.GetTerm() < r.gate.blockedTerm)
+		isStuck := isUncommitted && (isRepeated || entry.Term < r.gate.blockedTerm)
 		isUrgent := isStuck || r.set.mayQuorumNeedStore(r.getDescriptor())
 		if (isRunning && isUrgent && !fetch.isUrgent) || (!isRunning && !r.log.HoldPayload(manifest)) {
 			f.startFetch(r.set, r.getDescriptor(), fetch, isUrgent)

@@ -88,7 +88,7 @@ type sequencer struct {
 	entry          pb.Entry
 	entryBytes     int
 	entryProposals []*proposal
-	// sequencedBytes is the log size of what this sequencer added, which the log does not hold yet.
+	// sequencedBytes is the log size of entry, which the log does not hold yet.
 	sequencedBytes uint64
 	// requiredPriority is priorityDead, or else the priority that a leader needs to accept a request which this one refused.
 	requiredPriority leaderPriority
@@ -109,7 +109,7 @@ func (r *replica) proposeQueued() {
 func (r *replica) sequenceProposals(count int) {
 	leader, s := r.leader, &r.set.sequencer
 	now, hasTime := r.chooseEntryTime()
-	s.replica, s.tail, s.now, s.sequencedBytes, s.requiredPriority = r, leader.tail, now, 0, priorityDead
+	s.replica, s.tail, s.now, s.requiredPriority = r, leader.tail, now, priorityDead
 	hasQuorum := hasTime && r.members.hasLiveQuorum(r.set.Host)
 	for range count {
 		s.taken = append(s.taken, leader.queue.pop())
@@ -149,11 +149,11 @@ func (s *sequencer) proposeEntry() {
 	s.recordProposed(s.raft.Propose(&s.entry))
 	clear(s.entry.Batches)
 	s.entry.Payload, s.entry.Batches, s.entry.Command, s.entryBytes = nil, s.entry.Batches[:0], nil, 0
-	s.entry.RestoredTimeUnixMs = nil
+	s.entry.RestoredTimeUnixMs, s.sequencedBytes = nil, 0
 }
 
 // recordProposed handles Raft's answer to the proposal of s.entryProposals. Raft
-// refuses only if it has stepped down since the last Ready, which then discards
+// refuses only if it has stepped down since the last updateRole, which then discards
 // the tail state and fails every barrier.
 func (s *sequencer) recordProposed(err error) {
 	if err == nil {

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
@@ -15,7 +14,7 @@ func TestRecentEntriesCoverTheLastGenerationWhileSomebodyReads(t *testing.T) {
 	r, data := &replica{watchers: []*Watcher{{}}}, make([]byte, maxGenerationBytes/generationEntryCount)
 	applyEntry := func() {
 		r.applied.Index++
-		recent.add(r, &logstore.Entry{Position: r.applied, Raft: &raftpb.Entry{Data: data}})
+		recent.add(r, &logstore.Entry{Position: r.applied, Raft: logstore.RaftEntry{Data: data}})
 	}
 	for count := 1; count <= 10*generationEntryCount; count++ {
 		applyEntry()

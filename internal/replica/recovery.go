@@ -39,11 +39,11 @@ func (s *Set) DescribeCopy(groupID uint64, done func(*pb.LogCopy, *api.Error)) {
 
 // CopyEntry returns the entry that takes the index of entry in the copy. The
 // former group's membership changes and its deletion become empty entries.
-func CopyEntry(entry *logstore.Entry) *logstore.RaftEntry {
-	if logstore.HasBody(entry.Raft) && !entry.Body.Command.GetDelete() {
+func CopyEntry(entry *logstore.Entry) logstore.RaftEntry {
+	if entry.Raft.Type == logstore.EntryNormal && !entry.Body.Command.GetDelete() {
 		return entry.Raft
 	}
-	return logstore.NewRaftEntry(entry.Index, entry.Term, nil)
+	return logstore.RaftEntry{Index: entry.Index, Term: entry.Term}
 }
 
 // AddCopy starts a replica whose log is durable, and reports whether it did.

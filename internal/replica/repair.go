@@ -42,7 +42,7 @@ func (s *Set) AdmitCopies(fromStore uint64, copies *pb.EntryCopies, done func(is
 	s.submit(logstore.NewBarrier(copies.GroupId), writeCallback(func() { done(isAdmitted) }))
 }
 
-// enterTerm reports whether the replica has reached term. A removed member cannot.
+// enterTerm reports whether the replica has reached term.
 func (r *replica) enterTerm(term uint64) bool {
 	r.raft.EnterTerm(term)
 	r.drainReady()

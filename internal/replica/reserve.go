@@ -72,15 +72,15 @@ func (r *replica) hasLowReserve() bool {
 
 // defersWrites reports whether this follower omits the commands among entries that free nothing.
 // Without a quorum of other stores, every later entry waits for them, even if they have committed.
-func (r *replica) defersWrites(entries []*logstore.RaftEntry) bool {
+func (r *replica) defersWrites(entries []logstore.RaftEntry) bool {
 	return r.hasLowReserve() && (r.hasQuorumOfOtherStores(disk.SpaceReserveLow) || r.hasMissedMoreThanBallasts(entries))
 }
 
 // hasMissedMoreThanBallasts reports whether the missed entries exceed the command room, so that storing them
 // would only stall every group of the store. It assumes that the later ones have the mean size of those in entries.
-func (r *replica) hasMissedMoreThanBallasts(entries []*logstore.RaftEntry) bool {
+func (r *replica) hasMissedMoreThanBallasts(entries []logstore.RaftEntry) bool {
 	sizeBytes := r.sumMissedCommandBytes(entries)
-	laterCount := max(0, int64(r.gate.stall.leaderCommit)-int64(entries[len(entries)-1].GetIndex()))
+	laterCount := max(0, int64(r.gate.stall.leaderCommit)-int64(entries[len(entries)-1].Index))
 	return sizeBytes+laterCount*(sizeBytes/int64(len(entries))) > r.log.GetSpaceAccount().GetCommandRoomBytes()
 }
 
@@ -92,9 +92,9 @@ func (r *replica) chargeMissedCommands(m *Envelope, count int) {
 }
 
 // sumMissedCommandBytes estimates the space of the deferrable commands among entries that have committed without this replica.
-func (r *replica) sumMissedCommandBytes(entries []*logstore.RaftEntry) (sizeBytes int64) {
+func (r *replica) sumMissedCommandBytes(entries []logstore.RaftEntry) (sizeBytes int64) {
 	for _, entry := range entries {
-		if index := entry.GetIndex(); r.log.GetLast().Index < index && index <= r.gate.stall.leaderCommit && isDeferrable(decodeBody(entry).Command) {
+		if index := entry.Index; r.log.GetLast().Index < index && index <= r.gate.stall.leaderCommit && isDeferrable(decodeBody(entry).Command) {
 			sizeBytes += int64(len(entry.Data)) + commandOverheadBytes
 		}
 	}

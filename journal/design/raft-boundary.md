@@ -1,5 +1,7 @@
 # One boundary around Raft
 
+[A core of our own](raft-core.md) has since replaced the library and its contract tests. The arguments below still hold for the rules that remain.
+
 ## Problem
 
 A1: the sweep built a heartbeat by hand, with the leader's commit index. It was right only if two reads of the failure

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -27,7 +26,7 @@ type logSink struct {
 	entries modelLog
 }
 
-func (s *logSink) AppendEntry(raftEntry *raftpb.Entry) error {
+func (s *logSink) AppendEntry(raftEntry logstore.RaftEntry) error {
 	require.NoError(s.t, s.keySink.AppendEntry(raftEntry))
 	entry := &logstore.Entry{Position: s.last, Raft: raftEntry}
 	s.entries = append(s.entries, entry)

@@ -18,7 +18,7 @@ type Sink interface {
 	SetBase(base logstore.Position)
 	// StagePayload precedes the AppendEntry of an entry with a payload, which does not follow if that is not intact.
 	StagePayload(ctx context.Context, entry *logstore.Entry) (isIntact bool, err error)
-	AppendEntry(entry *logstore.RaftEntry) error
+	AppendEntry(entry logstore.RaftEntry) error
 	PutKey(record *pb.KeyRecord) error
 }
 
@@ -280,10 +280,10 @@ func (m *merger) appendBody(position logstore.Position, body *pb.Entry) error {
 	if err != nil {
 		return err
 	}
-	return m.appendEntry(position, logstore.NewRaftEntry(position.Index, position.Term, data))
+	return m.appendEntry(position, logstore.RaftEntry{Index: position.Index, Term: position.Term, Data: data})
 }
 
-func (m *merger) appendEntry(position logstore.Position, entry *logstore.RaftEntry) error {
+func (m *merger) appendEntry(position logstore.Position, entry logstore.RaftEntry) error {
 	if m.last = position; position.Index <= m.commitIndex {
 		m.Report.CommittedOffset = position.NextOffset
 	}

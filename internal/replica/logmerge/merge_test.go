@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
@@ -36,7 +35,7 @@ func (l modelLog) addEntry(term uint64, recordCount int) modelLog {
 	}
 	entry.Body.Batches = []*pb.Batch{batch}
 	data, _ := entry.Body.MarshalVT()
-	entry.Raft = &raftpb.Entry{Data: data}
+	entry.Raft = logstore.RaftEntry{Data: data}
 	return append(slices.Clip(l), entry)
 }
 
@@ -82,10 +81,10 @@ type recordingSink struct {
 
 func (s *recordingSink) SetBase(base logstore.Position) { s.last = base }
 
-func (s *recordingSink) AppendEntry(entry *raftpb.Entry) error {
-	require.Equal(s.t, s.last.Index+1, entry.GetIndex())
-	require.LessOrEqual(s.t, s.last.Term, entry.GetTerm())
-	s.last.Index, s.last.Term = entry.GetIndex(), entry.GetTerm()
+func (s *recordingSink) AppendEntry(entry logstore.RaftEntry) error {
+	require.Equal(s.t, s.last.Index+1, entry.Index)
+	require.LessOrEqual(s.t, s.last.Term, entry.Term)
+	s.last.Index, s.last.Term = entry.Index, entry.Term
 	for _, record := range listRecords(s.t, entry.Data) {
 		s.records[s.last.NextOffset] = record
 		s.last.NextOffset++
@@ -238,7 +237,7 @@ type addedIDSink struct {
 	offsets []uint64
 }
 
-func (s *addedIDSink) AppendEntry(entry *raftpb.Entry) error {
+func (s *addedIDSink) AppendEntry(entry logstore.RaftEntry) error {
 	body := &pb.Entry{}
 	require.NoError(s.t, body.UnmarshalVT(entry.Data))
 	for _, key := range body.Command.GetAddImportId().GetKeys() {

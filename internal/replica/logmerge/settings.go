@@ -71,7 +71,7 @@ func (m *merger) appendLaterSettings() error {
 			return err
 		}
 		index++
-		if err := m.sink.AppendEntry(logstore.NewRaftEntry(index, m.last.Term, data)); err != nil {
+		if err := m.sink.AppendEntry(logstore.RaftEntry{Index: index, Term: m.last.Term, Data: data}); err != nil {
 			return err
 		}
 	}

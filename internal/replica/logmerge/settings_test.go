@@ -4,10 +4,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // commandSink also collects the commands.
@@ -16,7 +16,7 @@ type commandSink struct {
 	commands []*pb.Command
 }
 
-func (s *commandSink) AppendEntry(entry *raftpb.Entry) error {
+func (s *commandSink) AppendEntry(entry logstore.RaftEntry) error {
 	body := &pb.Entry{}
 	require.NoError(s.t, body.UnmarshalVT(entry.Data))
 	if body.Command != nil {

@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// I10 holds only if nothing else can build a message or reach the library. Other packages may store its entries.
+// I10 holds only if nothing else can build a message. The library is only the oracle of this package's tests.
 func TestNoOtherPackageUsesRaftOrBuildsEnvelopes(t *testing.T) {
-	libraryUse := regexp.MustCompile(`"go\.etcd\.io/raft/v3(/[^r"][^"]*)?"|\t\w+ "go\.etcd\.io/raft|\braftpb\.(Message|Msg)\w*`)
+	libraryUse := regexp.MustCompile(`"go\.etcd\.io/raft`)
 	envelopeLiteral := regexp.MustCompile(`\bEnvelope\{`)
 	module, fileCount := os.DirFS("../../.."), 0
 	require.NoError(t, fs.WalkDir(module, ".", func(name string, _ fs.DirEntry, err error) error {

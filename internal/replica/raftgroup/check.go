@@ -8,22 +8,19 @@ import (
 // ViolationMessage is logged as an error for each envelope that checkEnvelope refuses.
 const ViolationMessage = "dropped an outgoing message that violates Raft's rules (I10)"
 
-// errObsolete describes an envelope that obeyed the rules when it was built, but whose term,
-// leadership or receiver has gone since. It is dropped, which Raft always tolerates.
-var errObsolete = errors.New("the envelope is obsolete")
-
 // senderState is what checkEnvelope knows about the sender.
 type senderState struct {
-	id, term, commit, ledTerm uint64
-	isLeader                  bool
-	durable                   durableState
-	// log and progress are read only for a leader's envelopes and for those with a SenderCommitTerm.
-	log      interface{ GetTerm(uint64) (uint64, bool) }
-	progress interface{ findMatch(uint64) (uint64, bool) }
+	id, term, commit uint64
+	isLeader         bool
+	durable          durableState
+	// receiverMatch is a leader's match index for the envelope's receiver.
+	receiverMatch uint64
+	// log is read only for appends and for envelopes with a SenderCommitTerm.
+	log interface{ GetTerm(uint64) (uint64, bool) }
 }
 
 // checkEnvelope returns nil if a member in state s may send e (I10). Every
-// envelope passes through it, whether the library or a shortcut built it.
+// envelope passes through it. It repeats the rules independently of the code that builds them.
 func checkEnvelope(e *Envelope, s *senderState) error {
 	if !e.isWellFormed() || e.From != s.id {
 		return fmt.Errorf("it is malformed, or not from replica %d", s.id)
@@ -35,7 +32,7 @@ func checkEnvelope(e *Envelope, s *senderState) error {
 	case KindAppend, KindSnapshot, KindHeartbeat, KindKeepalive, KindCommit, KindTimeoutNow:
 		return checkLeaderEnvelope(e, s)
 	case KindVote, KindVoteResponse, KindAppendResponse:
-		return checkPromise(e, s)
+		return checkResponseIsDurable(e, s)
 	case KindPreVote, KindPreVoteResponse:
 		return checkCommitTerm(e, s)
 	case KindHeartbeatResponse:
@@ -54,45 +51,36 @@ func checkEnvelope(e *Envelope, s *senderState) error {
 
 func checkLeaderEnvelope(e *Envelope, s *senderState) error {
 	switch {
-	case e.Term < s.term || (e.Term == s.ledTerm && !s.isLeader):
-		return errObsolete
-	case e.Term != s.ledTerm:
-		return fmt.Errorf("the sender last led term %d", s.ledTerm)
+	case !s.isLeader || e.Term != s.term:
+		return fmt.Errorf("the sender, in term %d, does not lead that term", s.term)
 	case e.Term != s.durable.term:
 		return fmt.Errorf("the leader's durable term is %d", s.durable.term)
 	}
 	switch e.Kind {
 	case KindAppend:
-		if hasPlaceholder(e.Entries) {
-			return fmt.Errorf("entry %d is the placeholder of a damaged entry (I13)", e.Index+1)
-		}
 		// By the log matching property, the last entry vouches for the others. It may have been truncated.
 		lastIndex, lastTerm := e.Index+uint64(len(e.Entries)), e.LogTerm
 		if len(e.Entries) > 0 {
-			lastTerm = e.Entries[len(e.Entries)-1].GetTerm()
+			lastTerm = e.Entries[len(e.Entries)-1].Term
 		}
 		if term, ok := s.log.GetTerm(lastIndex); term != lastTerm && (ok || lastIndex > s.commit) {
 			return fmt.Errorf("the leader's log has no entry of term %d at index %d", lastTerm, lastIndex)
 		}
 	case KindHeartbeat, KindKeepalive, KindCommit:
 		// These name no entry, so the follower cannot tell whether its own entries are the committed ones.
-		if match, isMember := s.progress.findMatch(e.To); !isMember {
-			return errObsolete
-		} else if e.Commit > match {
-			return fmt.Errorf("commit %d exceeds the follower's match index %d", e.Commit, match)
+		if e.Commit > s.receiverMatch {
+			return fmt.Errorf("commit %d exceeds the follower's match index %d", e.Commit, s.receiverMatch)
 		}
 	}
 	return nil
 }
 
-// checkPromise checks that a restart cannot take back a vote or an acknowledgement (I5).
-func checkPromise(e *Envelope, s *senderState) error {
+// checkResponseIsDurable checks that a restart cannot take back a vote or an acknowledgement (I5).
+func checkResponseIsDurable(e *Envelope, s *senderState) error {
 	switch {
 	case e.Reject && e.Kind != KindVote:
 		return nil
-	case e.Term < s.durable.term:
-		return errObsolete
-	case e.Term > s.durable.term:
+	case e.Term != s.durable.term:
 		return fmt.Errorf("the durable term is %d", s.durable.term)
 	case (e.Kind == KindVote && s.durable.vote != e.From) || (e.Kind == KindVoteResponse && s.durable.vote != e.To):
 		return fmt.Errorf("the durable vote is for replica %d", s.durable.vote)
@@ -120,7 +108,7 @@ func checkCommitTerm(e *Envelope, s *senderState) error {
 // not a reason to stop the node's other groups, because the envelope's loss is safe.
 func (shared *Shared) admitEnvelope(e *Envelope, s *senderState) bool {
 	err := checkEnvelope(e, s)
-	if err != nil && !errors.Is(err, errObsolete) {
+	if err != nil {
 		shared.Logger.Error(ViolationMessage, "group_id", e.GroupID, "kind", e.Kind.String(), "from", e.From, "to", e.To, "term", e.Term, "error", err)
 	}
 	return err == nil

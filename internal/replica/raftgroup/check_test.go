@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// fixedSender has entries of term 4 at indexes 5 to 8 and of term 5 at 9 to 12, and replica 2 matches through 9.
+// fixedSender has entries of term 4 at indexes 5 to 8 and of term 5 at 9 to 12.
 type fixedSender struct{}
 
 func (fixedSender) GetTerm(index uint64) (uint64, bool) {
@@ -16,15 +16,13 @@ func (fixedSender) GetTerm(index uint64) (uint64, bool) {
 	return 4 + index/9, true
 }
 
-func (fixedSender) findMatch(replicaID uint64) (uint64, bool) { return 9, replicaID == 2 }
-
 func TestEachRuleRejectsItsViolation(t *testing.T) {
-	leader := senderState{id: 1, term: 5, commit: 10, ledTerm: 5, isLeader: true, durable: durableState{5, 1, 11}, log: fixedSender{}, progress: fixedSender{}}
+	leader := senderState{id: 1, term: 5, commit: 10, isLeader: true, durable: durableState{5, 1, 11}, log: fixedSender{}, receiverMatch: 9}
 	formerLeader, follower, unsyncedLeader, missingReplica := leader, leader, leader, senderState{id: 1}
 	formerLeader.isLeader = false
-	follower.isLeader, follower.ledTerm, follower.durable.vote = false, 3, 2
+	follower.isLeader, follower.durable.vote = false, 2
 	unsyncedLeader.durable.term = 4
-	const allowed, obsolete = "", "obsolete"
+	const allowed, notLeader = "", "does not lead that term"
 	readContext := make([]byte, readContextBytes)
 	for _, test := range []struct {
 		sender   senderState
@@ -36,26 +34,24 @@ func TestEachRuleRejectsItsViolation(t *testing.T) {
 		{leader, Envelope{Kind: KindHeartbeat, Term: 5, Commit: 10}, "match index 9"},
 		{leader, Envelope{Kind: KindCommit, Term: 5, Commit: 10}, "match index 9"},
 		{leader, Envelope{Kind: KindHeartbeat, Term: 5, TruncatedIndex: 11}, "commit index 10"},
-		{leader, Envelope{Kind: KindHeartbeat, Term: 5, To: 3}, obsolete},
-		{leader, Envelope{Kind: KindHeartbeat, Term: 4}, obsolete},
-		{leader, Envelope{Kind: KindHeartbeat, Term: 6}, "last led term 5"},
+		{leader, Envelope{Kind: KindHeartbeat, Term: 4}, notLeader},
+		{leader, Envelope{Kind: KindHeartbeat, Term: 6}, notLeader},
 		{leader, Envelope{Kind: KindHeartbeat, Term: 5, From: 3}, "not from replica 1"},
-		{leader, Envelope{Kind: KindHeartbeat, Term: 5, Context: discardedResponseContext}, "malformed"},
+		{leader, Envelope{Kind: KindHeartbeat, Term: 5, Context: readContext[1:]}, "malformed"},
 		{leader, Envelope{Kind: KindAppend, Term: 5, Index: 7, LogTerm: 4, Commit: 10, Entries: makeEntries(8, 4, 5)}, allowed},
 		{leader, Envelope{Kind: KindAppend, Term: 5, Index: 2, LogTerm: 1}, allowed},
 		{leader, Envelope{Kind: KindAppend, Term: 5, Index: 12, LogTerm: 5, Commit: 11}, "commit index 10"},
 		{leader, Envelope{Kind: KindAppend, Term: 5, Index: 8, LogTerm: 5}, "no entry of term 5 at index 8"},
 		{leader, Envelope{Kind: KindAppend, Term: 5, Index: 12, LogTerm: 5, Entries: makeEntries(13, 5)}, "no entry of term 5 at index 13"},
-		{leader, Envelope{Kind: KindAppend, Term: 5, Index: 7, LogTerm: 4, Entries: makePlaceholders(8, 4)}, "placeholder"},
 		{unsyncedLeader, Envelope{Kind: KindAppend, Term: 5, Index: 12, LogTerm: 5}, "durable term is 4"},
-		{formerLeader, Envelope{Kind: KindAppend, Term: 5, Index: 12, LogTerm: 5}, obsolete},
-		{follower, Envelope{Kind: KindAppend, Term: 5, Index: 12, LogTerm: 5}, "last led term 3"},
-		{follower, Envelope{Kind: KindSnapshot, Term: 5, Snapshot: []byte("state")}, "last led term 3"},
-		{follower, Envelope{Kind: KindTimeoutNow, Term: 5}, "last led term 3"},
+		{formerLeader, Envelope{Kind: KindAppend, Term: 5, Index: 12, LogTerm: 5}, notLeader},
+		{follower, Envelope{Kind: KindAppend, Term: 5, Index: 12, LogTerm: 5}, notLeader},
+		{follower, Envelope{Kind: KindSnapshot, Term: 5, Snapshot: []byte("state")}, notLeader},
+		{follower, Envelope{Kind: KindTimeoutNow, Term: 5}, notLeader},
 		{follower, Envelope{Kind: KindAppendResponse, Term: 5, Index: 11}, allowed},
 		{follower, Envelope{Kind: KindAppendResponse, Term: 5, Index: 12}, "durable last index 11"},
 		{follower, Envelope{Kind: KindAppendResponse, Term: 6, Index: 11}, "durable term is 5"},
-		{follower, Envelope{Kind: KindAppendResponse, Term: 4, Index: 12}, obsolete},
+		{follower, Envelope{Kind: KindAppendResponse, Term: 4, Index: 11}, "durable term is 5"},
 		{follower, Envelope{Kind: KindAppendResponse, Term: 5, SenderCommit: 11}, "commit index 10"},
 		{follower, Envelope{Kind: KindVoteResponse, Term: 5}, allowed},
 		{follower, Envelope{Kind: KindVoteResponse, Term: 5, To: 3, Reject: true}, allowed},

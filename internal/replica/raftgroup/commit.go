@@ -6,31 +6,36 @@ import (
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
-// This file holds the shortcuts that carry a commit index.
-//
-// The library announces each new commit index with an empty append, which the follower
-// acknowledges: half of all messages of a group that is not busy. A leader drops those, and
-// sends an unanswered KindCommit instead. That, and a KindKeepalive, is the heartbeat that
-// the library could have sent at the same moment, with its response lost.
+// Heartbeats, keepalives and announcements carry a commit index, but name no entry that the follower could
+// compare. Two rules each keep it from committing another leader's entries (I10): the sender stops
+// at the follower's match index, and the receiver takes the index only if its log ends in the sender's term.
 
-// discardedResponseContext is the context of a heartbeat that a shortcut passes to the library.
-// The library copies it into the response, which sendMessage then drops. It never leaves the node.
-var discardedResponseContext = []byte("discard the response")
+// prepareHeartbeat returns a KindHeartbeat, KindKeepalive or KindCommit that is valid until the next envelope.
+func (g *Group) prepareHeartbeat(kind Kind, f *progress) *Envelope {
+	e := g.prepareEnvelope(kind, f.id)
+	e.Commit = min(g.commit, f.match)
+	if kind != KindCommit {
+		e.TruncatedIndex, e.FirstOffset = g.log.GetBase().Index, g.log.GetFirstOffset()
+	}
+	return e
+}
 
-// getCommitFor returns the highest commit index that a follower may be told without an entry to match (I10).
-func (g *Group) getCommitFor(replicaID uint64) uint64 { return min(g.commit, g.GetMatch(replicaID)) }
+func (g *Group) sendHeartbeats() {
+	for i := range g.leader.followers {
+		e := g.prepareHeartbeat(KindHeartbeat, &g.leader.followers[i])
+		e.Context = g.makeReadContext()
+		g.send(e)
+	}
+}
 
 // AnnounceCommit tells a follower about the committed entries that it
 // holds, unless it knows of them. It reports whether it sent anything.
 func (g *Group) AnnounceCommit(replicaID uint64) bool {
-	f := g.getOrAddFollower(replicaID)
-	if f.commit >= g.commit {
+	f := g.findFollower(replicaID)
+	if f == nil || f.commit >= min(g.commit, f.match) {
 		return false
 	}
-	e := g.prepareEnvelope(KindCommit, replicaID)
-	if e.Commit = g.getCommitFor(replicaID); e.Commit <= f.commit {
-		return false
-	}
+	e := g.prepareHeartbeat(KindCommit, f)
 	f.commit = e.Commit
 	g.send(e)
 	return true
@@ -38,40 +43,33 @@ func (g *Group) AnnounceCommit(replicaID uint64) bool {
 
 // SendKeepalive tells a follower that this member still leads, without a tick and without a response.
 func (g *Group) SendKeepalive(replicaID uint64) {
-	e := g.prepareEnvelope(KindKeepalive, replicaID)
-	e.Commit = g.getCommitFor(replicaID)
-	g.send(e)
+	if f := g.findFollower(replicaID); f != nil {
+		g.send(g.prepareHeartbeat(KindKeepalive, f))
+	}
 }
 
-// receiveCommit handles a heartbeat, a keepalive or a commit announcement. It does not rely on the
-// sender's match index. A log that ends in the leader's
-// term is a prefix of the leader's. Any other log learns the commit index from the leader's appends.
-func (g *Group) receiveCommit(e *Envelope) {
-	heartbeat := Envelope{Kind: KindHeartbeat, From: e.From, To: e.To, Term: e.Term, Context: e.Context}
+// receiveHeartbeat handles a KindHeartbeat, KindKeepalive or KindCommit from the leader of g.term.
+func (g *Group) receiveHeartbeat(e *Envelope) {
 	last := g.log.GetLast()
-	if e.Commit > last.Index && e.Kind != KindKeepalive && e.Term >= g.term {
+	if e.Commit > last.Index && e.Kind != KindKeepalive {
 		// Only this replica's acknowledgement can have raised the leader's match index.
 		g.owner.CheckStorage(fmt.Errorf("%w: replica %d of group %d acknowledged index %d, but its log ends at index %d (I7)",
 			logstore.ErrDamaged, g.id, e.GroupID, e.Commit, last.Index))
 	}
+	// A log that ends in the leader's term is a prefix of the leader's. Any other learns the commit index from appends.
 	if last.Term == e.Term {
-		heartbeat.Commit = min(e.Commit, last.Index)
+		g.raiseCommit(min(e.Commit, last.Index))
 	}
-	if e.Kind != KindHeartbeat {
-		if e.Term == g.term && e.From == g.leaderID && heartbeat.Commit <= g.commit {
-			return // It tells the library nothing new.
-		}
-		heartbeat.Context = discardedResponseContext
+	if e.Kind == KindHeartbeat {
+		response := g.prepareEnvelope(KindHeartbeatResponse, e.From)
+		response.Context = e.Context
+		g.send(response)
+		g.markDirty()
 	}
-	g.step(g.shared.makeMessage(&heartbeat))
 }
 
-// addCommitTerm lets the receiver of a pre-vote, or of the rejection by a member that cannot campaign, call LearnCommit.
-func (g *Group) addCommitTerm(e *Envelope) {
-	if e.getSenderTerm() == g.term && (e.Kind == KindPreVote || (e.Reject && !g.owner.CanCampaign())) {
-		e.SenderCommitTerm, _ = g.log.GetTerm(g.commit)
-	}
-}
+// addCommitTerm lets the receiver of a pre-vote or of its rejection call LearnCommit.
+func (g *Group) addCommitTerm(e *Envelope) { e.SenderCommitTerm, _ = g.log.GetTerm(g.commit) }
 
 // LearnCommit takes the commit index from a pre-vote or its rejection, and reports whether it did.
 // Otherwise a learner with the longest log could refuse every candidate for ever: one that has not applied
@@ -80,17 +78,19 @@ func (g *Group) addCommitTerm(e *Envelope) {
 // If this log has the sender's committed entry, it has all earlier ones too (log matching). The member also
 // enters the sender's term, because a leader of an earlier term may lack an entry that is committed by then.
 func (g *Group) LearnCommit(e *Envelope) bool {
-	// With a pending Ready, the library's log may differ from g.log.
-	if e.SenderCommitTerm == 0 || e.SenderCommit <= g.commit || g.leaderID != 0 || g.node.HasReady() {
+	if e.SenderCommit <= g.commit || g.leaderID != 0 || !g.hasEntry(e.SenderCommit, e.SenderCommitTerm) {
 		return false
 	}
-	if term, _ := g.log.GetTerm(e.SenderCommit); term != e.SenderCommitTerm {
-		return false
-	}
-	// The library accepts a commit index only from a leader, so the sender is one until the next line.
-	g.step(g.shared.makeMessage(&Envelope{
-		Kind: KindHeartbeat, From: e.From, To: g.id, Term: max(g.term, e.getSenderTerm()), Commit: e.SenderCommit, Context: discardedResponseContext,
-	}))
-	g.ForgetLeader()
+	g.EnterTerm(e.getSenderTerm())
+	g.RaiseCommit(e.SenderCommit)
 	return true
+}
+
+// RaiseCommit gives a member that does not lead an index whose entry in its log is committed, in its term or an
+// earlier one. That ends a campaign, whose configuration may be outdated.
+func (g *Group) RaiseCommit(index uint64) {
+	if index > g.commit && g.leader == nil {
+		g.campaign = nil
+		g.raiseCommit(index)
+	}
 }

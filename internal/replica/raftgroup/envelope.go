@@ -1,11 +1,11 @@
 package raftgroup
 
-import "go.etcd.io/raft/v3/raftpb"
+import "github.com/milvale/sidelog/internal/storage/logstore"
 
 // Kind says what an Envelope means.
 type Kind uint8
 
-// The kinds through KindTimeoutNow are the library's messages. The others belong to shortcuts.
+// The kinds through KindTimeoutNow are Raft's messages. The others save messages, or are for the owner.
 const (
 	KindAppend Kind = iota + 1
 	KindAppendResponse
@@ -45,11 +45,17 @@ type Envelope struct {
 	// From and To are replica IDs.
 	From, To uint64
 
-	// These fields are those of the library's message.
-	Term, Index, LogTerm, Commit, RejectHint uint64
-	Reject                                   bool
-	Entries                                  []*raftpb.Entry
-	Context, Snapshot                        []byte
+	// Term is the sender's. A pre-vote, and the response that grants it, have the next one.
+	Term uint64
+	// Index and LogTerm name the entry before those of an append, or a candidate's last one. An append's response has
+	// the last matching index in Index. Its rejection repeats Index, and names the last possible match in RejectHint and LogTerm.
+	Index, LogTerm, RejectHint uint64
+	// Commit is the commit index that a leader tells its follower.
+	Commit  uint64
+	Reject  bool
+	Entries []logstore.RaftEntry
+	// Context marks a transfer's vote request, or ties a response to its heartbeat or log query.
+	Context, Snapshot []byte
 
 	// SenderCommit is the sender's commit index. It tells a leader when to stop ticking.
 	SenderCommit uint64
@@ -70,7 +76,7 @@ type Envelope struct {
 
 // CutEntries keeps the first count entries of a KindAppend, and returns the others. The result
 // is an append that the leader could have sent: its commit index takes effect only through its last entry.
-func (e *Envelope) CutEntries(count int) (removed []*raftpb.Entry) {
+func (e *Envelope) CutEntries(count int) (removed []logstore.RaftEntry) {
 	e.Entries, removed = e.Entries[:count], e.Entries[count:]
 	return removed
 }

@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"bytes"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,25 +12,52 @@ import (
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
-// testMember is replica 1 of three voters, and its own Owner. Its log starts after index 1 of term 1.
+const testGroupID = 2
+
+func makeEntries(firstIndex uint64, terms ...uint64) (entries []logstore.RaftEntry) {
+	for i, term := range terms {
+		entries = append(entries, logstore.RaftEntry{Index: firstIndex + uint64(i), Term: term})
+	}
+	return entries
+}
+
+// makeDescriptor returns a first configuration whose voters have the IDs from 1 on.
+func makeDescriptor(voterCount int) *pb.Descriptor {
+	descriptor := &pb.Descriptor{Index: 1, NextReplicaId: 1}
+	for ; len(descriptor.Members) < voterCount; descriptor.NextReplicaId++ {
+		descriptor.Members = append(descriptor.Members, &pb.Member{ReplicaId: descriptor.NextReplicaId})
+	}
+	return descriptor
+}
+
+// testMember is replica 1, by default of three voters, and its own Owner. Its log starts after index 1 of term 1.
 type testMember struct {
-	*Group
+	Group
 	t            *testing.T
 	sent         []Envelope
 	submitted    []*logstore.Write
 	appliedIndex uint64
+	readIndexes  []uint64
 	logText      bytes.Buffer
 }
 
-func (m *testMember) Send(e *Envelope)                 { m.sent = append(m.sent, *e) }
+func (m *testMember) Send(e *Envelope) {
+	copied := *e
+	copied.Entries, copied.Context = append([]logstore.RaftEntry(nil), e.Entries...), slices.Clone(e.Context)
+	m.sent = append(m.sent, copied)
+}
+
 func (m *testMember) Submit(write *logstore.Write)     { m.submitted = append(m.submitted, write) }
 func (m *testMember) MarkDirty()                       {}
 func (m *testMember) UpdateRole(bool)                  {}
 func (m *testMember) ApplyEntries(_, lastIndex uint64) { m.appliedIndex = lastIndex }
-func (m *testMember) ConfirmRead(_, _ uint64)          {}
+func (m *testMember) ConfirmRead(_, index uint64)      { m.readIndexes = append(m.readIndexes, index) }
 func (m *testMember) MakeSnapshot() []byte             { return nil }
-func (m *testMember) RestoreSnapshot([]byte)           {}
 func (m *testMember) CanCampaign() bool                { return true }
+
+func (m *testMember) RestoreSnapshot(data []byte) {
+	m.log.Restore(logstore.NewPosition(decodeTestSnapshot(m.t, data).Base), &pb.Checkpoint{})
+}
 
 func (m *testMember) CheckStorage(err error) {
 	if err != nil {
@@ -42,14 +70,15 @@ func (m *testMember) CheckRead(err error) bool {
 	return true
 }
 
-func startMember(t *testing.T) *testMember {
+func startMember(t *testing.T) *testMember { return startMemberOf(t, makeDescriptor(3)) }
+
+func startMemberOf(t *testing.T, descriptor *pb.Descriptor) *testMember {
 	m := &testMember{t: t, appliedIndex: 1}
 	// No entry is evicted, so the log never reads its store.
 	log := new(logstore.Store).NewLog(2, 1)
 	log.Restore(logstore.Position{Index: 1, Term: 1}, &pb.Checkpoint{})
 	log.SetHardState(1, 0, 1)
-	descriptor := &pb.Descriptor{Members: []*pb.Member{{ReplicaId: 1}, {ReplicaId: 2}, {ReplicaId: 3}}, NextReplicaId: 4}
-	m.Group = New(&Shared{Logger: slog.New(slog.NewTextHandler(&m.logText, nil))}, m, log, descriptor, 1)
+	m.Init(&Shared{Logger: slog.New(slog.NewTextHandler(&m.logText, nil))}, m, log, descriptor, 1)
 	t.Cleanup(func() { require.Empty(t, m.logText.String()) })
 	return m
 }
@@ -109,7 +138,7 @@ func TestKeepaliveAndAnnouncementStopAtTheMatchIndex(t *testing.T) {
 
 func TestEnvelopeThatViolatesARuleIsDroppedAndLogged(t *testing.T) {
 	m := startFollower(t)
-	m.SendKeepalive(3)
+	m.send(m.prepareEnvelope(KindKeepalive, 3))
 	require.Empty(t, m.drainReady())
 	require.Contains(t, m.logText.String(), "(I10)\" group_id=2 kind=Keepalive from=1 to=3 term=2")
 	m.logText.Reset()
@@ -143,6 +172,8 @@ func TestPreVoteNamesTheCommittedEntryThatArrivedInTheSameTurn(t *testing.T) {
 	m := startFollower(t)
 	m.receive(Envelope{Kind: KindAppend, From: 3, Term: 3, Index: 1, LogTerm: 1, Commit: 3, Entries: makeEntries(2, 3, 3)})
 	m.Campaign()
+	require.Len(t, m.drainReady(), 1, "only the acknowledgement, because the committed entries were not applied")
+	m.Campaign()
 	preVote := m.drainReady()[0]
 	require.Equal(t, KindPreVote, preVote.Kind)
 	require.Equal(t, []uint64{3, 3}, []uint64{preVote.SenderCommit, preVote.SenderCommitTerm})
@@ -158,7 +189,7 @@ func TestCommitIndexIsLearnedOnlyForAMatchingEntryAndWithTheSendersTerm(t *testi
 	require.True(t, m.LearnCommit(preVote))
 	require.Empty(t, m.drainReady())
 	require.Equal(t, []uint64{3, 0}, []uint64{m.appliedIndex, m.GetLeaderID()})
-	// The library would acknowledge index 3 to this leader, whose entry there is another.
+	// In term 2, it would acknowledge index 3 to this leader, whose entry there is another.
 	sent := m.exchange(Envelope{Kind: KindAppend, From: 2, Term: 4, Index: 2, LogTerm: 2, Entries: makeEntries(3, 4)})
 	require.Equal(t, []Envelope{{GroupID: 2, Kind: KindAppendResponse, From: 1, To: 2, Term: 5, SenderCommit: 3}}, sent)
 }

@@ -19,11 +19,11 @@ func (shared *Shared) ReportEmptyLog(query *Envelope) *Envelope {
 	return shared.addressResponse(query, &Envelope{Kind: KindLogReport, Context: query.Context})
 }
 
-// ReportLog returns the report for query, or nil. It is valid until the group's next envelope. The library must have nothing ready.
+// ReportLog returns the report for query, or nil. It is valid until the group's next envelope.
 func (g *Group) ReportLog(query *Envelope, encodedDescriptor []byte) *Envelope {
 	report, last := g.prepareEnvelope(KindLogReport, query.From), g.log.GetLast()
 	report.LogTerm, report.Index, report.Context, report.Snapshot = last.Term, last.Index, query.Context, encodedDescriptor
-	if g.isLeader() {
+	if g.leader != nil {
 		report.Commit = g.commit
 	}
 	if !g.shared.admitEnvelope(report, &senderState{id: g.id, term: g.term, commit: g.commit}) {

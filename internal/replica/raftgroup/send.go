@@ -1,56 +1,30 @@
 package raftgroup
 
-import (
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-)
-
 // prepareEnvelope returns an envelope in this member's term that is valid until the next call.
 func (g *Group) prepareEnvelope(kind Kind, to uint64) *Envelope {
 	e := &g.shared.outgoing
 	*e = Envelope{GroupID: g.log.GroupID(), Kind: kind, From: g.id, To: to, Term: g.term, SenderCommit: g.commit}
-	if kind == KindHeartbeat || kind == KindKeepalive {
-		e.TruncatedIndex, e.FirstOffset = g.log.GetBase().Index, g.log.GetFirstOffset()
-	}
 	return e
 }
 
 // send is the only caller of Owner.Send.
 func (g *Group) send(e *Envelope) {
-	state := senderState{
-		id: g.id, term: g.term, commit: g.commit, ledTerm: g.ledTerm, isLeader: g.isLeader(),
-		durable: g.durable, log: g.log, progress: g,
-	}
+	state := senderState{id: g.id, term: g.term, commit: g.commit, isLeader: g.leader != nil, durable: g.durable, receiverMatch: g.GetMatch(e.To), log: g.log}
 	if g.shared.admitEnvelope(e, &state) {
 		g.owner.Send(e)
 	}
 }
 
-// sendMessage sends a message of the library, unless a shortcut replaces it.
-func (g *Group) sendMessage(m *raftpb.Message) {
-	kind := findKind(0, m.GetType())
-	switch {
-	case kind == 0:
-		return // The library forwards a read or a transfer if it stepped down just before the request.
-	case hasPlaceholder(m.Entries):
-		return // The follower rejects a later append, which makes the library read the entry again.
-	case kind == KindAppend && g.isLeader() && !g.consumeProbe(m.GetTo()) && len(m.Entries) == 0:
-		return // AnnounceCommit replaces it.
-	case kind == KindHeartbeatResponse && string(m.Context) == string(discardedResponseContext):
-		return
-	case kind == KindTimeoutNow:
-		g.AnnounceCommit(m.GetTo()) // A voter that does not know of its promotion would not campaign.
+func (g *Group) sendHeld(m *heldMessage) {
+	// A member that cannot campaign sends no pre-vote, which would carry its commit index.
+	needsCommitTerm := m.kind == KindPreVoteResponse && m.isRejection && !g.owner.CanCampaign()
+	e := g.prepareEnvelope(m.kind, m.to)
+	e.Term, e.Index, e.LogTerm, e.RejectHint, e.Reject = m.term, m.index, m.logTerm, m.rejectHint, m.isRejection
+	if m.isTransfer {
+		e.Context = []byte(transferContext)
 	}
-	e := g.prepareEnvelope(kind, m.GetTo())
-	e.Term, e.Index, e.LogTerm, e.Commit, e.RejectHint = m.GetTerm(), m.GetIndex(), m.GetLogTerm(), m.GetCommit(), m.GetRejectHint()
-	e.Reject, e.Entries, e.Context, e.Snapshot = m.GetReject(), m.Entries, m.Context, m.Snapshot.GetData()
-	switch kind {
-	case KindPreVote, KindPreVoteResponse:
+	if needsCommitTerm {
 		g.addCommitTerm(e)
-	case KindSnapshot:
-		// This moves only the next probe, not the match index. If the snapshot
-		// is lost, the follower rejects that probe and gets another snapshot.
-		g.node.ReportSnapshot(e.To, raft.SnapshotFinish)
 	}
 	g.send(e)
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // The wire form has fewer fields than an Envelope. Only this file knows that:
@@ -14,25 +16,24 @@ import (
 //   - a KindCommit has its Commit in the field of SenderCommit;
 //   - a pre-vote and its response have their SenderCommitTerm in the field of RejectHint.
 
-// kindFormat identifies a kind on the wire: by the library's message type if signal is 0.
+// kindFormat identifies a kind on the wire: by messageType, whose values are those of go.etcd.io/raft, if signal is 0.
 type kindFormat struct {
-	name        string
-	signal      uint64
-	messageType raftpb.MessageType
+	name                string
+	signal, messageType uint64
 }
 
 var kindFormats = [kindCount]kindFormat{
-	KindAppend:            {"Append", 0, raftpb.MsgApp},
-	KindAppendResponse:    {"AppendResponse", 0, raftpb.MsgAppResp},
-	KindHeartbeat:         {"Heartbeat", 0, raftpb.MsgHeartbeat},
-	KindHeartbeatResponse: {"HeartbeatResponse", 0, raftpb.MsgHeartbeatResp},
-	KindPreVote:           {"PreVote", 0, raftpb.MsgPreVote},
-	KindPreVoteResponse:   {"PreVoteResponse", 0, raftpb.MsgPreVoteResp},
-	KindVote:              {"Vote", 0, raftpb.MsgVote},
-	KindVoteResponse:      {"VoteResponse", 0, raftpb.MsgVoteResp},
-	KindSnapshot:          {"Snapshot", 0, raftpb.MsgSnap},
-	KindTimeoutNow:        {"TimeoutNow", 0, raftpb.MsgTimeoutNow},
-	KindKeepalive:         {"Keepalive", 0, raftpb.MsgHeartbeat},
+	KindAppend:            {"Append", 0, 3},
+	KindAppendResponse:    {"AppendResponse", 0, 4},
+	KindHeartbeat:         {"Heartbeat", 0, 8},
+	KindHeartbeatResponse: {"HeartbeatResponse", 0, 9},
+	KindPreVote:           {"PreVote", 0, 17},
+	KindPreVoteResponse:   {"PreVoteResponse", 0, 18},
+	KindVote:              {"Vote", 0, 5},
+	KindVoteResponse:      {"VoteResponse", 0, 6},
+	KindSnapshot:          {"Snapshot", 0, 7},
+	KindTimeoutNow:        {"TimeoutNow", 0, 14},
+	KindKeepalive:         {"Keepalive", 0, 8},
 	KindResume:            {name: "Resume", signal: 1},
 	KindStepDown:          {name: "StepDown", signal: 2},
 	KindCommit:            {name: "Commit", signal: 3},
@@ -41,8 +42,8 @@ var kindFormats = [kindCount]kindFormat{
 	KindLogReport:         {name: "LogReport", signal: 6},
 }
 
-// findKind returns the first kind of that format, or 0. So a local message of the library has no kind.
-func findKind(signal uint64, messageType raftpb.MessageType) Kind {
+// findKind returns the first kind of that format, or 0.
+func findKind(signal, messageType uint64) Kind {
 	for kind := KindAppend; kind < kindCount; kind++ {
 		if format := &kindFormats[kind]; format.signal == signal && format.messageType == messageType {
 			return kind
@@ -53,9 +54,7 @@ func findKind(signal uint64, messageType raftpb.MessageType) Kind {
 
 const (
 	keepaliveContext = "\x00"
-	// readContextBytes is the size of a heartbeat's context. The library panics on a shorter one in a response.
-	readContextBytes = 8
-	// MaxReplicaID keeps replica IDs apart from those that the library reserves for local targets.
+	// MaxReplicaID keeps replica IDs apart from the values that tombstones reserve.
 	MaxReplicaID = 1 << 62
 )
 
@@ -75,7 +74,6 @@ func encodeFlag(isSet bool, flag uint64) uint64 {
 }
 
 // AppendTo appends the envelope's wire form: varints and length-prefixed bytes.
-// The library's own types encode through reflection, which is several times slower.
 func (e *Envelope) AppendTo(buffer []byte) []byte {
 	senderCommit, commit, rejectHint, context := e.SenderCommit, e.Commit, e.RejectHint, e.Context
 	switch e.Kind {
@@ -91,14 +89,14 @@ func (e *Envelope) AppendTo(buffer []byte) []byte {
 		encodeFlag(e.Snapshot != nil, flagSnapshot) | encodeFlag(e.OmitsUncommitted, flagUncommitted)
 	for _, value := range [...]uint64{
 		e.GroupID, format.signal, flags, senderCommit, e.TruncatedIndex, e.FirstOffset,
-		uint64(format.messageType), e.From, e.To, e.Term, e.LogTerm, e.Index, commit, rejectHint, uint64(len(e.Entries)),
+		format.messageType, e.From, e.To, e.Term, e.LogTerm, e.Index, commit, rejectHint, uint64(len(e.Entries)),
 	} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
 	buffer = protowire.AppendBytes(buffer, context)
 	for _, entry := range e.Entries {
-		buffer = binary.AppendUvarint(buffer, entry.GetTerm())
-		buffer = binary.AppendUvarint(buffer, uint64(entry.GetType()))
+		buffer = binary.AppendUvarint(buffer, entry.Term)
+		buffer = binary.AppendUvarint(buffer, uint64(entry.Type))
 		buffer = protowire.AppendBytes(buffer, entry.Data)
 	}
 	if e.Snapshot != nil {
@@ -139,12 +137,9 @@ func (d *reader) readBytes() []byte {
 }
 
 // Decoder decodes envelopes into memory that it reuses. The zero value is ready.
-type Decoder struct{ envelope Envelope }
-
-type decodedEntry struct {
-	entry       raftpb.Entry
-	term, index uint64
-	entryType   raftpb.EntryType
+type Decoder struct {
+	envelope Envelope
+	entries  []logstore.RaftEntry
 }
 
 // Decode decodes the first envelope of buffer. The result aliases buffer and is valid until the next call.
@@ -155,12 +150,16 @@ func (d *Decoder) Decode(buffer []byte) (envelope *Envelope, rest []byte, err er
 	e.Reject, e.Blocked, e.Watched = flags&flagReject != 0, flags&flagBlocked != 0, flags&flagWatched != 0
 	e.OmitsUncommitted = flags&flagUncommitted != 0
 	e.SenderCommit, e.TruncatedIndex, e.FirstOffset = r.readUint64(), r.readUint64(), r.readUint64()
-	messageType := raftpb.MessageType(r.readUint64())
+	messageType := r.readUint64()
 	e.From, e.To, e.Term = r.readUint64(), r.readUint64(), r.readUint64()
 	e.LogTerm, e.Index, e.Commit, e.RejectHint = r.readUint64(), r.readUint64(), r.readUint64(), r.readUint64()
 	entryCount := r.readUint64()
 	e.Context = r.readBytes()
-	e.Entries = r.readEntries(e.Index+1, entryCount)
+	if entryCount > 0 {
+		clear(d.entries)
+		d.entries = r.appendEntries(d.entries[:0], e.Index+1, entryCount)
+		e.Entries = d.entries
+	}
 	if flags&flagSnapshot != 0 {
 		e.Snapshot = r.readBytes()
 	}
@@ -178,27 +177,18 @@ func (d *Decoder) Decode(buffer []byte) (envelope *Envelope, rest []byte, err er
 	return e, r.rest, nil
 }
 
-func (d *reader) readEntries(firstIndex, count uint64) []*raftpb.Entry {
-	// No message of maxMessageBytes has more entries, and each takes 40 times its smallest encoding in memory (I8).
-	const minEntryBytes, maxEntryCount = 3, maxMessageBytes / 2
-	if count > uint64(min(len(d.rest)/minEntryBytes, maxEntryCount)) {
-		d.advance(-1)
-	}
-	if count == 0 || d.failed {
-		return nil
-	}
-	decoded, entries := make([]decodedEntry, count), make([]*raftpb.Entry, count)
-	for i := range decoded {
-		e := &decoded[i]
-		e.index, e.term, e.entryType = firstIndex+uint64(i), d.readUint64(), raftpb.EntryType(d.readUint64())
-		e.entry.Index, e.entry.Term, e.entry.Type, e.entry.Data = &e.index, &e.term, &e.entryType, d.readBytes()
-		d.failed = d.failed || (e.entryType != raftpb.EntryNormal && e.entryType != raftpb.EntryConfChange)
-		entries[i] = &e.entry
+func (d *reader) appendEntries(entries []logstore.RaftEntry, firstIndex, count uint64) []logstore.RaftEntry {
+	// No append has more entries, and each takes 16 times its smallest encoding in memory (I8).
+	const maxEntryCount = maxMessageBytes / 2
+	d.failed = d.failed || count > maxEntryCount
+	for i := uint64(0); i < count && !d.failed; i++ {
+		term, entryType, data := d.readUint64(), d.readUint64(), d.readBytes()
+		d.failed = d.failed || entryType > uint64(logstore.EntryMembershipChange)
+		entries = append(entries, logstore.RaftEntry{Index: firstIndex + i, Term: term, Type: logstore.EntryType(entryType), Data: data})
 	}
 	return entries
 }
 
-// isWellFormed rejects what the library would take for a local message, or would panic on.
 func (e *Envelope) isWellFormed() bool {
 	if e.Kind == 0 || e.GroupID == 0 || e.Term == 0 || e.From == 0 || e.To == 0 || e.From == e.To || max(e.From, e.To) > MaxReplicaID {
 		return false
@@ -211,4 +201,46 @@ func (e *Envelope) isWellFormed() bool {
 	default:
 		return true
 	}
+}
+
+// The data of a membership change is a protobuf message. It holds the resulting pb.Descriptor,
+// and also the kind of change and the changed member, which only releases of format 4 and earlier read.
+const (
+	changeKindField, changedReplicaField, descriptorField = 2, 3, 4
+	changeToVoter, changeToRemoved, changeToLearner       = 0, 1, 3
+)
+
+func encodeMembershipChange(next *pb.Descriptor, replicaID uint64) ([]byte, error) {
+	var changeKind uint64 = changeToVoter
+	if member := next.FindReplica(replicaID); member == nil {
+		changeKind = changeToRemoved
+	} else if member.Learner {
+		changeKind = changeToLearner
+	}
+	descriptor, err := next.MarshalVT()
+	data := protowire.AppendVarint(protowire.AppendTag(nil, changeKindField, protowire.VarintType), changeKind)
+	data = protowire.AppendVarint(protowire.AppendTag(data, changedReplicaField, protowire.VarintType), replicaID)
+	return protowire.AppendBytes(protowire.AppendTag(data, descriptorField, protowire.BytesType), descriptor), err
+}
+
+// DecodeMembershipChange returns the configuration in the data of a logstore.EntryMembershipChange.
+func DecodeMembershipChange(data []byte) (*pb.Descriptor, error) {
+	descriptor := &pb.Descriptor{}
+	for len(data) > 0 {
+		number, wireType, length := protowire.ConsumeField(data)
+		if length < 0 {
+			return nil, fmt.Errorf("decode membership change: %w", protowire.ParseError(length))
+		}
+		if number == descriptorField && wireType == protowire.BytesType {
+			encoded, _ := protowire.ConsumeBytes(data[protowire.SizeTag(number):])
+			if err := descriptor.UnmarshalVT(encoded); err != nil {
+				return nil, fmt.Errorf("decode the descriptor of a membership change: %w", err)
+			}
+		}
+		data = data[length:]
+	}
+	if descriptor.CountVoters() == 0 {
+		return nil, errors.New("decode membership change: its configuration has no voter")
+	}
+	return descriptor, nil
 }

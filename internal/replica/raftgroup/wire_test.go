@@ -8,12 +8,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 // listVersion1Envelopes returns one envelope of each kind, by the bytes that the release of wire version 1 sends for it.
 func listVersion1Envelopes(t testing.TB) map[string]*Envelope {
 	entries := makeEntries(401, 6, 7)
-	entries[1].Type, entries[1].Data = raftpb.EntryConfChange.Enum(), []byte("change")
+	entries[1].Type, entries[1].Data = logstore.EntryMembershipChange, []byte("change")
 	envelopes := map[string]*Envelope{}
 	for text, e := range map[string]*Envelope{
 		"020000ac02000003010307069003c8010002000600000701066368616e6765":         {Kind: KindAppend, Index: 400, LogTerm: 6, Commit: 200, Entries: entries},
@@ -99,8 +101,10 @@ func TestEnvelopeThatRaftMustNotSeeIsRejected(t *testing.T) {
 		"sent to itself":    encode(KindAppend, func(e *Envelope) { e.To = e.From }),
 		"reserved sender":   encode(KindAppend, func(e *Envelope) { e.From = raft.LocalAppendThread }),
 		"short read number": encode(KindHeartbeatResponse, func(e *Envelope) { e.Context = []byte{1} }),
-		"local context":     encode(KindHeartbeat, func(e *Envelope) { e.Context = discardedResponseContext }),
-		"joint change":      encode(KindAppend, func(e *Envelope) { e.Entries = []*raftpb.Entry{{Type: raftpb.EntryConfChangeV2.Enum()}} }),
+		"long read number":  encode(KindHeartbeat, func(e *Envelope) { e.Context = make([]byte, readContextBytes+1) }),
+		"joint change": encode(KindAppend, func(e *Envelope) {
+			e.Entries = []logstore.RaftEntry{{Type: logstore.EntryType(raftpb.EntryConfChangeV2)}}
+		}),
 	} {
 		_, _, err := new(Decoder).Decode(encoded)
 		require.ErrorIs(t, err, errMalformedEnvelope, name)
@@ -119,7 +123,7 @@ func FuzzDecodeEnvelope(f *testing.F) {
 			return
 		}
 		require.Less(t, len(rest), len(frame))
-		require.False(t, envelope.Kind <= KindTimeoutNow && raft.IsLocalMsg(kindFormats[envelope.Kind].messageType))
+		require.False(t, envelope.Kind <= KindTimeoutNow && raft.IsLocalMsg(raftpb.MessageType(kindFormats[envelope.Kind].messageType)))
 		decoded, rest, err := new(Decoder).Decode(envelope.AppendTo(nil))
 		require.NoError(t, err)
 		require.Empty(t, rest)

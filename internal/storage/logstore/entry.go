@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/internal/pb"
 )
 
@@ -59,7 +57,7 @@ func computeSize(base, last Position, skippedBytes uint64) Size {
 // Entry is a Raft entry with its decoded data. It is immutable.
 type Entry struct {
 	Position
-	Raft *raftpb.Entry
+	Raft RaftEntry
 	// Body aliases Raft.Data. It is empty for configuration changes and for the
 	// entry that a new leader appends.
 	Body pb.Entry
@@ -78,24 +76,30 @@ func (e *Entry) CountRecords() (count uint64) {
 	return count
 }
 
-// RaftEntry is the one type of the Raft library that packages other than raftgroup handle.
-type RaftEntry = raftpb.Entry
+// EntryType says what the data of a RaftEntry holds. Its values are stored and sent.
+type EntryType uint8
 
-// NewRaftEntry returns an entry that is no membership change. data is an encoded pb.Entry, or nil.
-func NewRaftEntry(index, term uint64, data []byte) *RaftEntry {
-	return &RaftEntry{Index: new(index), Term: new(term), Type: raftpb.EntryNormal.Enum(), Data: data}
+const (
+	// EntryNormal holds an encoded pb.Entry, or nothing.
+	EntryNormal EntryType = iota
+	// EntryMembershipChange holds the group's next configuration, which package raftgroup encodes.
+	EntryMembershipChange
+)
+
+// RaftEntry is an entry as Raft replicates it.
+type RaftEntry struct {
+	Index, Term uint64
+	Type        EntryType
+	Data        []byte
 }
 
-// HasBody reports whether the data of entry is an encoded pb.Entry, and not a membership change.
-func HasBody(entry *RaftEntry) bool { return entry.GetType() == raftpb.EntryNormal }
-
 // IsMembershipChange reports whether the entry changes the group's configuration.
-func (e *Entry) IsMembershipChange() bool { return e.Raft.GetType() == raftpb.EntryConfChange }
+func (e *Entry) IsMembershipChange() bool { return e.Raft.Type == EntryMembershipChange }
 
 // newEntry decodes the entry that follows previous and computes its totals.
-func newEntry(previous Position, raftEntry *raftpb.Entry) (*Entry, error) {
+func newEntry(previous Position, raftEntry RaftEntry) (*Entry, error) {
 	entry := &Entry{Position: previous, Raft: raftEntry}
-	entry.Index, entry.Term = raftEntry.GetIndex(), raftEntry.GetTerm()
+	entry.Index, entry.Term = raftEntry.Index, raftEntry.Term
 	if err := entry.decodeBody(); err != nil {
 		return nil, err
 	}
@@ -128,7 +132,7 @@ func (e *Entry) derivePrevious() (previous Position, isKnown bool) {
 }
 
 func (e *Entry) decodeBody() error {
-	if e.Raft.GetType() != raftpb.EntryNormal {
+	if e.Raft.Type != EntryNormal {
 		return nil
 	}
 	e.Body.Batches = e.firstBatch[:0]
@@ -150,7 +154,7 @@ func (h *entryHeader) listFields() [7]*uint64 {
 }
 
 func appendEntryHeader(buffer []byte, entry *Entry) []byte {
-	header := entryHeader{entry.Position, uint64(entry.Raft.GetType()), entry.commit}
+	header := entryHeader{entry.Position, uint64(entry.Raft.Type), entry.commit}
 	for _, field := range header.listFields() {
 		buffer = binary.AppendUvarint(buffer, *field)
 	}
@@ -178,11 +182,7 @@ func decodeEntry(index uint64, value []byte) (*Entry, error) {
 		return nil, err
 	}
 	entry := &Entry{Position: header.Position, commit: header.commit}
-	entry.Raft = &raftpb.Entry{
-		Index: &entry.Index, Term: &entry.Term,
-		Type: raftpb.EntryType(header.entryType).Enum(),
-		Data: append([]byte(nil), data...),
-	}
+	entry.Raft = RaftEntry{Index: index, Term: header.Term, Type: EntryType(header.entryType), Data: append([]byte(nil), data...)}
 	if err := entry.decodeBody(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}

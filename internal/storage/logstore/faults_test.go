@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
@@ -152,8 +151,20 @@ func TestAppendRefusesAPayloadThatWasCleanedUp(t *testing.T) {
 	data, err := (&pb.Entry{Payload: payload.Manifest(), Batches: []*pb.Batch{makeBatch([]int{0}, "")}}).MarshalVT()
 	require.NoError(t, err)
 	payload.Discard()
-	require.ErrorContains(t, n.logs[2].Append([]*raftpb.Entry{{Index: new(uint64(7)), Term: new(uint64(2)), Data: data}}), "I4")
+	require.ErrorContains(t, n.logs[2].Append([]RaftEntry{{Index: 7, Term: 2, Data: data}}), "I4")
 	n.requireConsistent()
+}
+
+func TestHeldPayloadSurvivesItsCleanup(t *testing.T) {
+	n := startNodeWithImports(t)
+	payload, log := n.pinPayload(2, "@d"), n.logs[2]
+	data, err := (&pb.Entry{Payload: payload.Manifest(), Batches: []*pb.Batch{makeBatch([]int{0}, "")}}).MarshalVT()
+	require.NoError(t, err)
+	require.True(t, log.HoldPayload(payload.Manifest()))
+	payload.Discard()
+	require.NoError(t, log.Append([]RaftEntry{{Index: 7, Term: 2, Data: data}}))
+	log.ReleasePayloads()
+	require.NoError(t, n.store.Commit(log.TakeWrite()))
 }
 
 func TestRetryDoesNotTrustAFileLeftByAKilledProcess(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/pb"
 )
@@ -13,7 +12,7 @@ import (
 func FuzzDecodeEntry(f *testing.F) {
 	data, err := (&pb.Entry{Payload: &pb.Manifest{SizeBytes: 9}, Batches: []*pb.Batch{makeBatch([]int{8, 0, 3}, "x")}}).MarshalVT()
 	require.NoError(f, err)
-	entry, err := newEntry(Position{NextOffset: 300}, &raftpb.Entry{Index: new(uint64(2)), Term: new(uint64(3)), Data: data})
+	entry, err := newEntry(Position{NextOffset: 300}, RaftEntry{Index: 2, Term: 3, Data: data})
 	require.NoError(f, err)
 	value := append(appendEntryHeader(nil, entry), data...)
 	for length := range len(value) + 1 {

@@ -19,7 +19,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
@@ -145,7 +144,7 @@ func (k *keptStore) fillShard(writer *Writer, shard int) error {
 			batch.Frames = pb.AppendRecordFrame(batch.Frames[:0], nil, record)
 			data, err := body.MarshalVT()
 			if err == nil {
-				err = log.Append([]*raftpb.Entry{{Index: new(index), Term: new(uint64(1)), Data: data}})
+				err = log.Append([]RaftEntry{{Index: index, Term: 1, Data: data}})
 			}
 			if err != nil {
 				return err

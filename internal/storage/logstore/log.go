@@ -118,8 +118,8 @@ func (l *Log) SetHardState(term, vote, commit uint64) {
 // Append adds consecutive entries, and first drops every entry at or above the
 // first one's index. The payload of each entry must be synced on this node (I4).
 // If GetPosition fails for the index before the first, Append returns that error and changes nothing.
-func (l *Log) Append(entries []*RaftEntry) error {
-	first := entries[0].GetIndex()
+func (l *Log) Append(entries []RaftEntry) error {
+	first := entries[0].Index
 	if first <= l.GetBase().Index || first > l.last.Index+1 {
 		return fmt.Errorf("append index %d to group %d, which holds (%d, %d]", first, l.groupID, l.GetBase().Index, l.last.Index)
 	}
@@ -136,7 +136,7 @@ func (l *Log) Append(entries []*RaftEntry) error {
 	return nil
 }
 
-func (l *Log) appendEntry(raftEntry *RaftEntry) error {
+func (l *Log) appendEntry(raftEntry RaftEntry) error {
 	entry, err := newEntry(l.last, raftEntry)
 	if err != nil {
 		return err

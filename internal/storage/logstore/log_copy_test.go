@@ -18,7 +18,7 @@ func TestAbandonedCopyOmitsItsPendingEntries(t *testing.T) {
 		log := store.NewLog(2, 1)
 		log.Restore(Position{Index: 1, Term: 1}, &pb.Checkpoint{AppliedIndex: 1})
 		for count := range uint64(4) {
-			require.NoError(t, log.Append([]*RaftEntry{NewRaftEntry(count+2, 1, nil)}))
+			require.NoError(t, log.Append([]RaftEntry{{Index: count + 2, Term: 1}}))
 			if count < committedCount {
 				require.NoError(t, store.Commit(log.TakeWrite()))
 			}

@@ -229,7 +229,7 @@ func readLogView(t *testing.T, log *Log, tombstone uint64) logView {
 	require.NoError(t, log.VisitEntries(base.Index+1, last.Index, func(entry *Entry) bool {
 		term, found := log.GetTerm(entry.Index)
 		require.True(t, found)
-		require.Equal(t, entry.Raft.GetTerm(), term, "term of index %d", entry.Index)
+		require.Equal(t, entry.Raft.Term, term, "term of index %d", entry.Index)
 		entries.WriteString(formatEntry(entry.Index, term, entry.Raft.Data))
 		return true
 	}))

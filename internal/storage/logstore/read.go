@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
 )
@@ -30,12 +28,12 @@ func (s *Store) VisitEntries(groupID, first, last uint64, visit func(*Entry) boo
 
 // VisitRecords visits the records from offset on in the stored entries from
 // first through last, until visit returns false. It copies no entry, so the
-// arguments of visit are valid only during the call. Entry.Raft is nil.
+// arguments of visit are valid only during the call. Entry.Raft is empty.
 func (s *Store) VisitRecords(groupID, first, last, offset uint64, visit func(*Entry, Record) bool) error {
 	var entry Entry
 	return s.visitValues(groupID, first, last, func(index uint64, value []byte) (proceed bool, err error) {
 		header, data, err := decodeEntryHeader(index, value)
-		if err != nil || header.NextOffset <= offset || raftpb.EntryType(header.entryType) != raftpb.EntryNormal {
+		if err != nil || header.NextOffset <= offset || EntryType(header.entryType) != EntryNormal {
 			return true, err
 		}
 		entry.Position = header.Position

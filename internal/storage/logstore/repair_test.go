@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/pb"
 )
@@ -117,7 +116,7 @@ func TestLogWithDamagedSuffixKeepsItsVoteAndItsEnd(t *testing.T) {
 		term, vote, _ := log.GetHardState()
 		require.Equal(t, []uint64{4, 1, 9, 3}, []uint64{term, vote, log.GetLast().Index, log.GetLast().Term})
 		require.NotNil(t, AsDamagedEntry(log.LoadLastTotals()))
-		require.NotNil(t, AsDamagedEntry(log.Append([]*raftpb.Entry{{Index: new(uint64(10)), Term: new(uint64(4))}})))
+		require.NotNil(t, AsDamagedEntry(log.Append([]RaftEntry{{Index: 10, Term: 4}})))
 		require.Nil(t, log.TakeWrite())
 		for index := firstDamaged; index <= 9; index++ {
 			require.False(t, log.HasLastTotals())

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
@@ -45,7 +44,7 @@ func (s *Salvage) scanDirectory(ctx context.Context, directory string) error {
 
 func isPlausibleEntry(index uint64, value []byte) bool {
 	header, _, err := decodeEntryHeader(index, value)
-	return err == nil && header.entryType <= uint64(raftpb.EntryConfChange) && header.commit <= index
+	return err == nil && header.entryType <= uint64(EntryMembershipChange) && header.commit <= index
 }
 
 func (d *directoryScan) scanPath(path string, isWAL bool) error {

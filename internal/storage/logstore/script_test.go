@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
@@ -178,7 +177,7 @@ func restoreSnapshot(log *Log, model *modelLog, base Position) {
 func (n *testNode) appendEntries(log *Log, model *modelLog, c command) {
 	first, term := c.values["index"], c.values["term"]
 	model.entries = model.entries[:first-model.baseIndex-1]
-	var entries []*raftpb.Entry
+	var entries []RaftEntry
 	for i, text := range c.entries {
 		entry, body := modelEntry{term: term}, &pb.Entry{}
 		switch {
@@ -198,7 +197,7 @@ func (n *testNode) appendEntries(log *Log, model *modelLog, c command) {
 		entry.data, err = body.MarshalVT()
 		require.NoError(n.t, err)
 		model.entries = append(model.entries, entry)
-		entries = append(entries, &raftpb.Entry{Index: new(first + uint64(i)), Term: new(term), Data: entry.data})
+		entries = append(entries, RaftEntry{Index: first + uint64(i), Term: term, Data: entry.data})
 	}
 	require.NoError(n.t, log.Append(entries))
 }

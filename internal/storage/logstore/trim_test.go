@@ -196,7 +196,7 @@ func TestLocateRecordReturnsTheOriginalTimeOfARestoredRecord(t *testing.T) {
 	data, err := (&pb.Entry{TimeUnixMs: 2000, RestoredTimeUnixMs: new(int64(1000)), Batches: []*pb.Batch{batch}}).MarshalVT()
 	require.NoError(t, err)
 	log := n.logs[2]
-	require.NoError(t, log.Append([]*RaftEntry{NewRaftEntry(2, 2, data)}))
+	require.NoError(t, log.Append([]RaftEntry{{Index: 2, Term: 2, Data: data}}))
 	require.NoError(t, n.store.Commit(log.TakeWrite()))
 	_, timeUnixMs, err := n.store.LocateRecord(2, log.GetBase(), log.GetLast(), 0)
 	require.NoError(t, err)

@@ -66,11 +66,6 @@ var mutations = []mutation{
 		crashEnumeration,
 	},
 	{
-		"vote-request-hold", "replica/raftgroup/ready.go",
-		[]edit{{"votes = append(votes, m)", "g.sendMessage(m)"}},
-		test{"testing/simulation", "TestVoteRequestWaitsForTheDisk"},
-	},
-	{
 		"payload-gate", "replica/gate.go",
 		[]edit{{"body.Payload != nil && !r.log.HoldPayload(body.Payload)", "false"}},
 		test{"testing/simulation", "TestFollowerStoresEntryOnlyWithItsPayload"},
@@ -186,11 +181,6 @@ var mutations = []mutation{
 		test{"testing/simulation", "TestDeclarationEndsWhenTheStoreConnects"},
 	},
 	{
-		"transfer-announces-commit", "replica/raftgroup/send.go",
-		[]edit{{"case kind == KindTimeoutNow:", "case false:"}},
-		test{"testing/simulation", "TestTransferRightAfterAPromotionTakesNoTimeout"},
-	},
-	{
 		"transfer-applies-commit", "replica/replica.go",
 		[]edit{{"if r.drainReady(); r.isClosed ||", "if r.isClosed ||"}},
 		test{"testing/simulation", "TestTransferRightAfterAPromotionTakesNoTimeout"},
@@ -199,10 +189,5 @@ var mutations = []mutation{
 		"demotion-before-removal", "replica/membership.go",
 		[]edit{{"if member.Learner {", "if member.Learner || descriptor.CountVoters() > minVoterCount {"}},
 		test{"testing/simulation", "TestGroupSurvivesLeaderFailureRightAfterRemoval"},
-	},
-	{
-		"commit-from-pre-vote", "replica/raftgroup/commit.go",
-		[]edit{{"e.SenderCommitTerm == 0", "true"}},
-		test{"testing/simulation", "TestGroupSurvivesLeaderFailureBetweenDemotionAndRemoval"},
 	},
 }

@@ -1,14 +1,11 @@
 package mutation
 
-const raftGroupPackage = "replica/raftgroup"
-
 var (
-	ruleTable     = test{raftGroupPackage, "TestEachRuleRejectsItsViolation"}
 	catchUpBounds = test{"node", "TestCatchUpReadsNothingOnAWorkerAndBoundsTheBytesInFlight"}
 	noWorkerReads = test{"node", "TestKeyLookupsAndTruncationsReadNothingOnAWorker"}
 )
 
-// raftMutations remove the safeguards of I10.
+// raftMutations remove the safeguards around package raftgroup.
 var raftMutations = []mutation{
 	{
 		"one-read-per-turn", "replica/turn.go",
@@ -16,84 +13,9 @@ var raftMutations = []mutation{
 		test{"testing/simulation", "TestTurnReadsEachStoreOnce"},
 	},
 	{
-		"keepalive-commit-limit", "replica/raftgroup/commit.go",
-		[]edit{{"e.Commit = g.getCommitFor(replicaID)\n", "e.Commit = g.commit\n"}},
-		test{raftGroupPackage, "TestKeepaliveAndAnnouncementStopAtTheMatchIndex"},
-	},
-	{
-		"announcement-commit-limit", "replica/raftgroup/commit.go",
-		[]edit{{"e.Commit = g.getCommitFor(replicaID);", "e.Commit = g.commit;"}},
-		randomFaults,
-	},
-	{
-		"received-commit-limit", "replica/raftgroup/commit.go",
-		[]edit{{"if last.Term == e.Term {", "if true {"}},
-		test{raftGroupPackage, "TestUnlimitedKeepaliveCommitsOnlyEntriesThatTheLeaderHas"},
-	},
-	{
-		"lost-entries-report", "replica/raftgroup/commit.go",
-		[]edit{{"e.Commit > last.Index &&", "false &&"}},
-		test{raftGroupPackage, "TestHeartbeatBeyondTheLogReportsLostEntries"},
-	},
-	{
-		"learned-commit-term", "replica/raftgroup/commit.go",
-		[]edit{{"max(g.term, e.getSenderTerm())", "g.term"}},
-		test{raftGroupPackage, "TestCommitIndexIsLearnedOnlyForAMatchingEntryAndWithTheSendersTerm"},
-	},
-	{
-		"learned-commit-pending-ready", "replica/raftgroup/commit.go",
-		[]edit{{" || g.node.HasReady()", ""}},
-		test{raftGroupPackage, "TestCommitIndexIsNotLearnedForAnEntryThatIsAboutToBeOverwritten"},
-	},
-	{
-		"log-update-before-send", "replica/raftgroup/ready.go",
-		[]edit{{"\t\t\tg.updateLog(m)\n", ""}, {"g.submitWrite(append(m.Responses", "g.updateLog(m); g.submitWrite(append(m.Responses"}},
-		test{raftGroupPackage, "TestPreVoteNamesTheCommittedEntryThatArrivedInTheSameTurn"},
-	},
-	{
-		"acknowledgement-hold", "replica/raftgroup/ready.go",
-		[]edit{{"g.submitWrite(append(m.Responses, votes...))", "g.deliverMessages(m.Responses); g.submitWrite(votes)"}},
-		randomFaults,
-	},
-	{
-		"leader-counts-only-durable-entries", "replica/raftgroup/ready.go",
-		[]edit{{"\t\t\tg.submitWrite(append(", "for _, r := range m.Responses { if findKind(0, r.GetType()) == KindAppendResponse && r.GetTo() == g.id { g.step(r) } }\ng.submitWrite(append("}},
-		randomFaults,
-	},
-	{
-		"term-of-append", "replica/raftgroup/receive.go",
-		[]edit{{"\tswitch e.Kind {", "if e.Kind == KindAppend { e.Term = max(e.Term, g.term) }\nswitch e.Kind {"}},
-		randomFaults,
-	},
-	{
-		"term-of-acknowledgement", "replica/raftgroup/receive.go",
-		[]edit{{"\tswitch e.Kind {", "if e.Kind == KindAppendResponse { e.Term = max(e.Term, g.term) }\nswitch e.Kind {"}},
-		test{"testing/simulation", "TestAcknowledgementOfAnEarlierTermCommitsNothing"},
-	},
-	{
-		"outgoing-check", "replica/raftgroup/check.go",
-		[]edit{{"err := checkEnvelope(e, s)", "var err error"}},
-		test{raftGroupPackage, "TestEnvelopeThatViolatesARuleIsDroppedAndLogged"},
-	},
-	{
 		"payload-hold", "storage/logstore/log.go",
 		[]edit{{"l.held = append(l.held, payload)", "payload.Unpin()"}},
-		test{"testing/simulation", "TestStagedPayloadThatExpiresDuringTheTurnIsStillStored"},
-	},
-	{
-		"offered-entries-start", "replica/raftgroup/catchup.go",
-		[]edit{{"offered[first-offered[0].GetIndex():]", "offered"}},
-		test{raftGroupPackage, "TestEvictedEntriesAreSentOnlyWhenOfferedAtTheNextIndex"},
-	},
-	{
-		"only-applied-entries-withheld", "replica/raftgroup/catchup.go",
-		[]edit{{"min(g.log.GetFirstCachedIndex()-1, g.appliedIndex)", "g.log.GetFirstCachedIndex() - 1"}},
-		test{raftGroupPackage, "TestUnappliedEntriesAreNeverWithheld"},
-	},
-	{
-		"no-read-on-worker", "replica/raftgroup/storage.go",
-		[]edit{{"low <= s.GetLastEvictedIndex()", "false"}},
-		catchUpBounds,
+		test{"storage/logstore", "TestHeldPayloadSurvivesItsCleanup"},
 	},
 	{"peer-window", "node/catchup_budget.go", []edit{{"w.usedBytes >= b.windowBytes", "false"}}, catchUpBounds},
 	{
@@ -133,9 +55,6 @@ var raftMutations = []mutation{
 	},
 	{"no-key-read-on-worker", "replica/proposal.go", []edit{{"r.leader.keys.countReadyProposals(&leader.queue);", "len(slices.Collect(leader.queue.all()));"}}, noWorkerReads},
 	{"truncation-totals", "storage/logstore/truncation.go", []edit{{"truncation.Through != nil", "false"}}, noWorkerReads},
-	{"match-index-rule", "replica/raftgroup/check.go", []edit{{"e.Commit > match", "false"}}, ruleTable},
-	{"leader-term-rule", "replica/raftgroup/check.go", []edit{{"case e.Term != s.ledTerm:", "case false:"}}, ruleTable},
-	{"durable-index-rule", "replica/raftgroup/check.go", []edit{{"e.Index > s.durable.lastIndex", "false"}}, ruleTable},
 }
 
 var sweepRace = test{"testing/simulation", "TestFormerLeaderThatReconnectsDuringSweepAppliesNoUncommittedEntry"}

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"maps"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
@@ -124,10 +122,9 @@ func (g *group) commitEntry(entry *logstore.Entry) {
 	} else if len(entry.Body.Batches) == 0 && entry.Body.TimeUnixMs != 0 {
 		g.c.counts["time mark"]++
 	}
-	if entry.Raft.GetType() == raftpb.EntryConfChange {
-		change, descriptor := &raftpb.ConfChange{}, &pb.Descriptor{}
-		g.c.checkNoError(proto.Unmarshal(entry.Raft.Data, change), "decode membership change")
-		g.c.checkNoError(descriptor.UnmarshalVT(change.Context), "decode descriptor")
+	if entry.Raft.Type == logstore.EntryMembershipChange {
+		descriptor, err := raftgroup.DecodeMembershipChange(entry.Raft.Data)
+		g.c.checkNoError(err, "decode membership change")
 		g.c.check(descriptor.Index == entry.Index && (descriptor.CountVoters() >= 3 || (descriptor.CountVoters() == 2 && descriptor.FindStore(descriptor.DemotedStoreId).GetLearner())),
 			"valid membership", "group %d, index %d: %v", g.id, entry.Index, descriptor)
 		g.c.record("membership change", "group %d, index %d: %s", g.id, entry.Index, describeMembers(descriptor))

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -145,6 +146,7 @@ func TestStagedPayloadThatExpiresDuringTheTurnIsStillStored(t *testing.T) {
 			}
 			s.network.shouldDrop = nil
 			delayed := *e
+			delayed.Entries = slices.Clone(e.Entries)
 			to.post(func() {
 				to.set.Receive(from.id, &delayed)
 				racingHost{to}.expireStagedPayload()
