@@ -31,7 +31,7 @@ func (h workerHost) Fetch(request replica.FetchRequest) {
 		defer cancel()
 		defer n.degradation.trackFetch()()
 		if request.UsesReserve {
-			defer n.files.LendQuorumRoom(request.GroupID, request.Manifest.UploadId)()
+			defer n.files.LendQuorumReserve(request.GroupID, request.Manifest.UploadId)()
 		}
 		err := n.transfer.Fetch(ctx, request.GroupID, request.Manifest, request.Sources, request.Urgent)
 		if err != nil && n.stageRetainedFile(ctx, request) {

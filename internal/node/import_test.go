@@ -17,6 +17,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func makeImportOptions(jobID, name string) *api.AppendOptions {
@@ -83,6 +84,7 @@ func (g testGroup) appendAtVersion1(data []byte, options *api.AppendOptions) {
 }
 
 func TestAppendsEvictNoImportOrStream(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipLargeDataInRaceBuild(t)
 	runUpgradedCluster(t, func(g testGroup) {
 		g.appendAtVersion1([]byte("A"), makeImportOptions("job", "earlier"))
@@ -113,6 +115,7 @@ func TestAppendsEvictNoImportOrStream(t *testing.T) {
 }
 
 func TestRunsOfStreamsEvictNoKey(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipLargeDataInRaceBuild(t)
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()

@@ -158,7 +158,7 @@ func TestLongBacklogLeavesRoomForAShortOne(t *testing.T) {
 		c.nodes[1].stop()
 		time.Sleep(time.Minute)
 		require.Less(t, g.getStoredNextOffset(follower), uint64(40))
-		require.True(t, follower.files.GetAccount().HasQuorumRoom(300_000, 0), "less than one piece of three records is left")
+		require.True(t, follower.files.GetAccount().HasQuorumReserve(300_000, 0), "less than one piece of three records is left")
 	}, withSmallMemTables)
 }
 
@@ -235,20 +235,20 @@ func TestFullFollowerFetchesSnapshotKeysThatItsQuorumNeeds(t *testing.T) {
 			runCluster(t, func(t *testing.T, c *testCluster) {
 				g, follower := c.createGroupWithMissedKeys(1200), c.nodes[2]
 				account := follower.files.GetAccount()
-				follower.reduceQuorumRoomBelow(1 << 20)
+				follower.reduceQuorumReserveBelow(1 << 20)
 				injectFault(c)
 				require.NoError(t, g.tryTruncation(1200))
-				require.False(t, account.HasQuorumRoom(512<<10, 0), "the keys were not charged")
+				require.False(t, account.HasQuorumReserve(512<<10, 0), "the keys were not charged")
 			}, withSmallMemTables)
 		})
 	}
 }
 
-func TestFullFollowerRefusesSnapshotKeysAboveItsQuorumRoom(t *testing.T) {
+func TestFullFollowerRefusesSnapshotKeysAboveItsQuorumReserve(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, follower := c.createGroupWithMissedKeys(1200), c.nodes[2]
-		follower.files.GetAccount().ChargeQuorumRoom(follower.options.MaxDiskBytes)
+		follower.files.GetAccount().ChargeQuorumReserve(follower.options.MaxDiskBytes)
 		c.nodes[1].stop()
 		time.Sleep(20 * time.Second)
 		require.Zero(t, g.countStoredKeys(follower))
@@ -332,9 +332,9 @@ func checkTruncationsOnTwoFullFollowers(t *testing.T) (violation error) {
 	return violation
 }
 
-func (n *testNode) reduceQuorumRoomBelow(limitBytes int64) {
-	for account := n.files.GetAccount(); account.HasQuorumRoom(limitBytes, 0); {
-		account.ChargeQuorumRoom(64 << 10)
+func (n *testNode) reduceQuorumReserveBelow(limitBytes int64) {
+	for account := n.files.GetAccount(); account.HasQuorumReserve(limitBytes, 0); {
+		account.ChargeQuorumReserve(64 << 10)
 	}
 }
 
@@ -372,10 +372,10 @@ func TestFullFollowerResumesAnInterruptedFetchOfSnapshotKeys(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, follower := c.createGroupWithMissedKeys(1200), c.nodes[2]
 		account := follower.files.GetAccount()
-		follower.reduceQuorumRoomBelow(1 << 20)
+		follower.reduceQuorumReserveBelow(1 << 20)
 		c.network.SetDelay(20 * time.Millisecond)
 		c.nodes[1].stop()
-		for deadline := time.Now().Add(time.Minute); account.HasQuorumRoom(512<<10, 0); time.Sleep(time.Millisecond) {
+		for deadline := time.Now().Add(time.Minute); account.HasQuorumReserve(512<<10, 0); time.Sleep(time.Millisecond) {
 			require.True(t, time.Now().Before(deadline), "the fetch does not start")
 		}
 		c.nodes[0].restart()
@@ -392,7 +392,7 @@ func TestFullFollowerIsNotChargedAgainForTheKeysOfItsSnapshot(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, follower := c.createGroupWithMissedKeys(truncatedCount), c.nodes[2]
 		g.appendKeys(truncatedCount, retainedCount)
-		follower.reduceQuorumRoomBelow(1 << 20)
+		follower.reduceQuorumReserveBelow(1 << 20)
 		c.nodes[1].stop()
 		require.NoError(t, g.tryTruncation(truncatedCount+retainedCount))
 		require.EqualValues(t, truncatedCount+retainedCount, g.countStoredKeys(follower))

@@ -18,6 +18,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // snapshotKeyCount needs several pieces.
@@ -116,6 +117,7 @@ func TestSnapshotTrafficFollowsTheMissingKeys(t *testing.T) {
 }
 
 func TestSnapshotWithMoreKeyBytesThanAFrame(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipLargeDataInRaceBuild(t)
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const keyCount, digestBytes = 1100, 64 << 10

@@ -73,21 +73,21 @@ func (r *replica) hasLowReserve() bool {
 // defersWrites reports whether this follower omits the commands among entries that free nothing.
 // Without a quorum of other stores, every later entry waits for them, even if they have committed.
 func (r *replica) defersWrites(entries []logstore.RaftEntry) bool {
-	return r.hasLowReserve() && (r.hasQuorumOfOtherStores(disk.SpaceReserveLow) || r.hasMissedMoreThanBallasts(entries))
+	return r.hasLowReserve() && (r.hasQuorumOfOtherStores(disk.SpaceReserveLow) || r.backlogExceedsCommandReserve(entries))
 }
 
-// hasMissedMoreThanBallasts reports whether the missed entries exceed the command room, so that storing them
+// backlogExceedsCommandReserve reports whether the missed entries exceed the command reserve, so that storing them
 // would only stall every group of the store. It assumes that the later ones have the mean size of those in entries.
-func (r *replica) hasMissedMoreThanBallasts(entries []logstore.RaftEntry) bool {
+func (r *replica) backlogExceedsCommandReserve(entries []logstore.RaftEntry) bool {
 	sizeBytes := r.sumMissedCommandBytes(entries)
 	laterCount := max(0, int64(r.gate.stall.leaderCommit)-int64(entries[len(entries)-1].Index))
-	return sizeBytes+laterCount*(sizeBytes/int64(len(entries))) > r.log.GetSpaceAccount().GetCommandRoomBytes()
+	return sizeBytes+laterCount*(sizeBytes/int64(len(entries))) > r.log.GetSpaceAccount().GetCommandReserveBytes()
 }
 
-// chargeMissedCommands charges the first count entries of m to the command room, unless Raft rejects m.
+// chargeMissedCommands charges the first count entries of m to the command reserve, unless Raft rejects m.
 func (r *replica) chargeMissedCommands(m *Envelope, count int) {
 	if count > 0 && r.hasLowReserve() && r.hasEntryBefore(m) {
-		r.log.GetSpaceAccount().ChargeCommandRoom(r.sumMissedCommandBytes(m.Entries[:count]))
+		r.log.GetSpaceAccount().ChargeCommandReserve(r.sumMissedCommandBytes(m.Entries[:count]))
 	}
 }
 

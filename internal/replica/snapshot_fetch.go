@@ -126,10 +126,10 @@ func (s *Set) reserveSnapshotKeys(envelope *Envelope, snapshot *pb.Snapshot, sto
 	}
 	r.gate.uncommitted.observeIndex(snapshot.UncommittedIndex, envelope.Term, s.tickCount)
 	account, sizeBytes := r.log.GetSpaceAccount(), int64(keyCount-max(chargedSequence, storedSequence))*storedKeyBytes
-	if !r.isNeededByQuorum() || !account.HasQuorumRoom(sizeBytes, 0) {
+	if !r.isNeededByQuorum() || !account.HasQuorumReserve(sizeBytes, 0) {
 		return 0, false
 	}
-	account.ChargeQuorumRoom(sizeBytes)
+	account.ChargeQuorumReserve(sizeBytes)
 	return keyCount, true
 }
 
@@ -190,7 +190,7 @@ func (s *Set) endSnapshotFetch(groupID uint64) {
 	delete(s.snapshotFetches, groupID)
 	if r, chargedSequence := s.replicas[groupID], fetch.held.chargedSequence; r != nil && chargedSequence != 0 {
 		keyCount := chargedSequence - min(chargedSequence, s.getStoredSequence(groupID, r.id))
-		r.log.GetSpaceAccount().ChargeQuorumRoom(-int64(keyCount) * storedKeyBytes)
+		r.log.GetSpaceAccount().ChargeQuorumReserve(-int64(keyCount) * storedKeyBytes)
 	}
 }
 

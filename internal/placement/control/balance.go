@@ -111,7 +111,7 @@ func (b balancer) isSettled(s *store) bool {
 
 // isStable reports whether the group is healthy and has no change under way.
 func (b balancer) isStable(g *group) bool {
-	return !g.busy && g.isSettled() && b.isLive(g.leader) && b.health.judgeGroup(g).IsHealthy()
+	return !g.busy && g.isSettled() && b.isLive(g.leader) && b.health.computeGroupHealth(g).IsHealthy()
 }
 
 func (b balancer) isMovable(g *group) bool {

@@ -24,7 +24,7 @@ type summary struct {
 	repairedIDs []uint64
 }
 
-func buildSummary(c *Controller, representatives map[*group]usage, judgeGroup func(*group) *group) summary {
+func buildSummary(c *Controller, representatives map[*group]usage, computeGroupHealth func(*group) *group) summary {
 	result, saved := summary{tallies: map[uint64]tally{}}, map[*store]tally{}
 	for _, s := range c.stores {
 		saved[s], s.tally = s.tally, tally{}
@@ -38,7 +38,7 @@ func buildSummary(c *Controller, representatives map[*group]usage, judgeGroup fu
 		result.tallies[storeID], s.tally = s.tally, saved[s]
 	}
 	for _, groupID := range slices.Sorted(maps.Keys(c.groups)) {
-		g := judgeGroup(c.groups[groupID])
+		g := computeGroupHealth(c.groups[groupID])
 		f := c.health.inspectGroup(g)
 		result.status += fmt.Sprintln(groupID, f.getSeverity(), f.IsUnderReplicated(), f.isUnknown, f.crowding.Count, balancer{Controller: c}.isStable(g), g.leader, g.isWritten())
 		if c.needsRepair(g) {

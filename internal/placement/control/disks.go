@@ -258,7 +258,7 @@ func (b balancer) canLeave(g *group, donor *store) bool {
 	if g.busy || !g.isSettled() || !b.isLive(g.leader) || (b.isPinned(g) && !donor.disk.isLow) || (g.isManual() && !donor.lacksPayloadSpace()) {
 		return false
 	}
-	verdict := b.health.judgeGroup(g)
+	verdict := b.health.computeGroupHealth(g)
 	hasOtherCause := func(entry *pb.MemberProblem) bool {
 		return entry.StoreId != donor.record.Id && !b.stores[entry.StoreId].lacksPayloadSpace()
 	}

@@ -105,8 +105,8 @@ func (h *healthTracker) awaitFirstLeader(g *group) {
 	}
 }
 
-// judgeGroup returns the group's health according to the reports.
-func (h *healthTracker) judgeGroup(g *group) health.Verdict {
+// computeGroupHealth returns the group's health according to the reports.
+func (h *healthTracker) computeGroupHealth(g *group) health.Verdict {
 	o := &g.observed
 	hasLeader := h.isLive(o.leader) || h.now.Before(o.handoverDeadline)
 	return health.Judge(g.config, len(g.target), hasLeader, func(storeID uint64) health.Replica {
@@ -118,11 +118,11 @@ func (h *healthTracker) judgeGroup(g *group) health.Verdict {
 	})
 }
 
-// judgeKnownProblems is judgeGroup for the status. It leaves out the problems that only reflect a creation
+// judgeKnownProblems is computeGroupHealth for the status. It leaves out the problems that only reflect a creation
 // in progress or a report that is still awaited. In the latter case isUnknown is true, unless
 // the group's leader has vouched for it or it is unavailable in any case.
 func (h *healthTracker) judgeKnownProblems(g *group) (verdict health.Verdict, isUnknown bool) {
-	verdict = h.judgeGroup(g)
+	verdict = h.computeGroupHealth(g)
 	o, isCreating := &g.observed, !g.campaignDeadline.IsZero()
 	if verdict.IsHealthy() || (!isCreating && !h.awaitsVoterReports(g)) {
 		return verdict, false
@@ -296,5 +296,5 @@ func (h *healthTracker) refreshCountsIfDue() *api.ClusterStatus {
 // isSafeWithout reports whether the group has a leader and a quorum of healthy voters
 // on other stores, each of which holds every acknowledged record undamaged (I12).
 func (h *healthTracker) isSafeWithout(g *group, storeID uint64) bool {
-	return h.isLive(g.observed.leader) && h.judgeGroup(g).CountHealthyWithout(storeID) >= max(g.config.GetQuorum(), 2)
+	return h.isLive(g.observed.leader) && h.computeGroupHealth(g).CountHealthyWithout(storeID) >= max(g.config.GetQuorum(), 2)
 }

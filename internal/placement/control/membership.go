@@ -74,7 +74,7 @@ func (c *Controller) needsReplacement(g *group, s *store) bool {
 	case hasVoter && c.isUnbalancedFullVoter(g, s):
 		return true
 	case s.live:
-		return !hasVoter && (!s.isAvailable() || s.lacksPayloadSpace() || c.hasOutgrownTarget(g, s) ||
+		return !hasVoter && (!s.isAvailable() || s.lacksPayloadSpace() || c.exceedsTargetFreeSpace(g, s) ||
 			(!s.isPreferred() && g.config.FindStore(s.record.Id) == nil))
 	case hasVoter && s.isUnderMaintenance():
 		return false
@@ -264,7 +264,7 @@ func (c *Controller) findSurplusMember(g *group) (surplusID uint64) {
 		return demotedID // It comes last, because its check may fail for a long time.
 	}
 	// A healthy voter stays while the group needs it to make up its replica count (I12).
-	verdict := c.health.judgeGroup(g)
+	verdict := c.health.computeGroupHealth(g)
 	if !verdict.HasLeader || verdict.CountHealthyWithout(surplusID) < min(verdict.CountHealthy(), len(g.target)) {
 		return 0
 	}

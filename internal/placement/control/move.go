@@ -139,5 +139,5 @@ func (t *storeTable) checkPreferred(s *store) error {
 // canTransfer reports whether the group has a leader and no action in flight, and receiver has a healthy voter.
 func (c *Controller) canTransfer(g *group, receiver *store) bool {
 	return !g.busy && g.campaignDeadline.IsZero() && c.isLive(g.leader) && catalog.IsVoter(g.config, receiver.record.Id) &&
-		health.FindProblem(c.health.judgeGroup(g).Problems, receiver.record.Id) == pb.Problem_PROBLEM_NONE
+		health.FindProblem(c.health.computeGroupHealth(g).Problems, receiver.record.Id) == pb.Problem_PROBLEM_NONE
 }

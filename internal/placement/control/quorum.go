@@ -88,7 +88,7 @@ func (b balancer) findUnimpairedTarget(g *group) []uint64 {
 	slices.SortFunc(receiverIDs, func(x, y uint64) int {
 		return cmp.Or(cmp.Compare(b.stores[x].memberCount+b.stores[x].incomingCount, b.stores[y].memberCount+b.stores[y].incomingCount), cmp.Compare(x, y))
 	})
-	problems := b.health.judgeGroup(g).Problems
+	problems := b.health.computeGroupHealth(g).Problems
 	for _, s := range g.getTargetStores() {
 		canLeave := len(problems) == 0 || health.FindProblem(problems, s.record.Id) != pb.Problem_PROBLEM_NONE
 		if !b.isImpaired(s) || !canLeave || s.isUnderMaintenance() {

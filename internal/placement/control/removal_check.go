@@ -74,7 +74,7 @@ func (c *Controller) advanceRemovalCheck(g *group, surplusID uint64) (isPassed b
 
 // canCheckReplica reports whether the voter on storeID answers and has the group's entries.
 func (c *Controller) canCheckReplica(g *group, storeID uint64) bool {
-	problem := health.FindProblem(c.health.judgeGroup(g).Problems, storeID)
+	problem := health.FindProblem(c.health.computeGroupHealth(g).Problems, storeID)
 	return problem == pb.Problem_PROBLEM_NONE || problem == pb.Problem_PROBLEM_DAMAGED
 }
 

@@ -54,9 +54,9 @@ func (c *Controller) canStartCopy(g *group, s *store) bool {
 	return g.copyTarget == s || c.canCopy(g, s, s.copyBytes) || c.ignoresSpace(g, s.record.Id)
 }
 
-// hasOutgrownTarget reports whether the copy of g to s has not started, and would not fit even by itself.
+// exceedsTargetFreeSpace reports whether the copy of g to s has not started, and would not fit even by itself.
 // It waits for the report after a finished copy, most of which the previous report may have included already.
-func (c *Controller) hasOutgrownTarget(g *group, s *store) bool {
+func (c *Controller) exceedsTargetFreeSpace(g *group, s *store) bool {
 	return g.config.FindStore(s.record.Id) == nil && g.copyTarget != s && s.unreportedBytes == 0 && !c.canCopy(g, s, 0) && !c.ignoresSpace(g, s.record.Id)
 }
 

@@ -45,7 +45,7 @@ type groupVerdict struct {
 	isUnknown bool
 }
 
-func (i Inventory) judgeGroup(groupID uint64) groupVerdict {
+func (i Inventory) computeGroupHealth(groupID uint64) groupVerdict {
 	var v groupVerdict
 	var leader *pb.ReplicaSummary
 	record, replicas := i.Groups[groupID], i.Replicas[groupID]
@@ -104,7 +104,7 @@ func (i Inventory) BuildStatus() *api.ClusterStatus {
 	status := &api.ClusterStatus{}
 	var unhealthy []groupVerdict
 	addGroup := func(groupID uint64) {
-		v := i.judgeGroup(groupID)
+		v := i.computeGroupHealth(groupID)
 		if groupID == replica.MetaGroupID {
 			status.MetaGroup = i.describeHealth(v)
 			return
@@ -152,7 +152,7 @@ const noCatalogReason = "none of its replicas is reachable, so the counts omit t
 
 // FindBestReplica returns the store that leads the group, or else the one that has applied most of it, or 0.
 func (i Inventory) FindBestReplica(groupID uint64) (bestID uint64) {
-	if leaderID := i.judgeGroup(groupID).leaderID; leaderID != 0 {
+	if leaderID := i.computeGroupHealth(groupID).leaderID; leaderID != 0 {
 		return leaderID
 	}
 	for storeID, summary := range i.Replicas[groupID] {
@@ -165,7 +165,7 @@ func (i Inventory) FindBestReplica(groupID uint64) (bestID uint64) {
 
 // BuildGroup describes one group. surveyed is from Surveyor.SurveyGroup on FindBestReplica, or nil.
 func (i Inventory) BuildGroup(groupID uint64, surveyed *api.GroupOverview) *api.GroupOverview {
-	v := i.judgeGroup(groupID)
+	v := i.computeGroupHealth(groupID)
 	described := i.describeHealth(v)
 	group := &api.GroupOverview{Load: surveyed.GetLoad(), Cursors: surveyed.GetCursors(), Health: described.Label(), Reason: described.Reason, OmitsCursors: surveyed == nil}
 	if group.Load == nil {

@@ -32,8 +32,8 @@ func (s *Store) computeInitialReservation(request StageRequest) int64 {
 	}
 }
 
-// LendQuorumRoom lets a copy of the upload use the room of disk.PurposeQuorum, until the call of endLoan.
-func (s *Store) LendQuorumRoom(groupID uint64, uploadID []byte) (endLoan func()) {
+// LendQuorumReserve lets a copy of the upload use the room of disk.PurposeQuorum, until the call of endLoan.
+func (s *Store) LendQuorumReserve(groupID uint64, uploadID []byte) (endLoan func()) {
 	key := uploadKey{groupID, string(uploadID)}
 	addLoans := func(count int) {
 		s.mu.Lock()
@@ -48,7 +48,7 @@ func (s *Store) LendQuorumRoom(groupID uint64, uploadID []byte) (endLoan func())
 
 func (w *Writer) getPurpose() disk.Purpose {
 	switch class := w.GetClass(); {
-	case w.usesQuorumRoom:
+	case w.usesQuorumReserve:
 		return disk.PurposeQuorum
 	case class == scheduler.ClassQuorum || class == scheduler.ClassCatchUp:
 		return disk.PurposeCatchUp
@@ -60,7 +60,7 @@ func (w *Writer) getPurpose() disk.Purpose {
 // reserveSpaceLocked reserves the inode and the initial bytes. It needs Store.mu.
 func (w *Writer) reserveSpaceLocked() (err error) {
 	s := w.store
-	w.usesQuorumRoom = s.quorumLoanCounts[w.key] > 0 && !w.request.IsPacedByClient
+	w.usesQuorumReserve = s.quorumLoanCounts[w.key] > 0 && !w.request.IsPacedByClient
 	if err := s.space.ReserveInode(w.getPurpose()); err != nil {
 		return err
 	}

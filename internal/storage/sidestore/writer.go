@@ -51,8 +51,8 @@ type Writer struct {
 	class     atomic.Uint32
 	// replacedBytes is the charge of the damaged payload that the file replaces, or 0.
 	replacedBytes int64
-	// usesQuorumRoom means that the payload was staged during LendQuorumRoom.
-	usesQuorumRoom bool
+	// usesQuorumReserve means that the payload was staged during LendQuorumReserve.
+	usesQuorumReserve bool
 
 	// ctx ends with the upload; its cause is the first error.
 	ctx    context.Context

@@ -1,8 +1,8 @@
 package disk
 
-// The quorum room is the part of the reserve for the entries that a full follower must store before its group
+// The quorum reserve is the part of the reserve for the entries that a full follower must store before its group
 // can commit again (I15). It is the free space above half a unit, and half of the start ballast's spare bytes.
-// The command room is the part for the commands that it has deferred at SpaceReserveLow. It is three quarters
+// The command reserve is the part for the commands that it has deferred at SpaceReserveLow. It is three quarters
 // of GetCommitRoomBytes, and leaves the rest to votes and truncations.
 
 // Purpose says how much of the reserve a side file may use.
@@ -55,32 +55,32 @@ func (a *Account) updateQuorumReserveLocked(level SpaceLevel) {
 	a.commandReserve.updateSize(a.getCommitRoomBytesLocked()/4*3, level >= SpaceReserveLow)
 }
 
-// HasQuorumRoom reports whether entryBytes in the main store and payloadBytes in side files fit. Side files use no ballast.
-func (a *Account) HasQuorumRoom(entryBytes, payloadBytes int64) bool {
+// HasQuorumReserve reports whether entryBytes in the main store and payloadBytes in side files fit. Side files use no ballast.
+func (a *Account) HasQuorumReserve(entryBytes, payloadBytes int64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return payloadBytes <= a.quorumReserve.freeBytes && entryBytes+payloadBytes <= a.quorumReserve.remainingBytes
 }
 
-// ChargeQuorumRoom subtracts entryBytes from the quorum room. A negative value is a refund, which stops at the measured size.
-func (a *Account) ChargeQuorumRoom(entryBytes int64) {
+// ChargeQuorumReserve subtracts entryBytes from the quorum reserve. A negative value is a refund, which stops at the measured size.
+func (a *Account) ChargeQuorumReserve(entryBytes int64) {
 	a.updateAccount(func() { a.quorumReserve.remainingBytes -= entryBytes })
 }
 
-// GetCommandRoomBytes returns what remains of the command room.
-func (a *Account) GetCommandRoomBytes() int64 {
+// GetCommandReserveBytes returns what remains of the command reserve.
+func (a *Account) GetCommandReserveBytes() int64 {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return max(0, a.commandReserve.remainingBytes)
 }
 
-// ChargeCommandRoom subtracts entryBytes from the command room.
-func (a *Account) ChargeCommandRoom(entryBytes int64) {
+// ChargeCommandReserve subtracts entryBytes from the command reserve.
+func (a *Account) ChargeCommandReserve(entryBytes int64) {
 	a.updateAccount(func() { a.commandReserve.remainingBytes -= entryBytes })
 }
 
 // HasBackgroundRoom reports whether a commit that can wait, and that frees space only after a compaction, leaves the ballasts alone (I15).
-// It ignores the cap, and its threshold is below the end of the quorum room, so that a node which its own data has filled still has this room.
+// It ignores the cap, and its threshold is below the end of the quorum reserve, so that a node which its own data has filled still has this room.
 func (a *Account) HasBackgroundRoom() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
