@@ -94,6 +94,7 @@ func TestImportWaitsForTheIndexOfAFullNode(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()
 		g.appendWithOptions([]byte("A"), makeImportOptions("job", "part"))
+		time.Sleep(10 * time.Second) // A follower that has not saved the key record yet needs no index.
 		for _, n := range c.nodes {
 			write := &logstore.Write{}
 			write.DeleteValue("import-index-boot")
