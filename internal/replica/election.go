@@ -61,7 +61,7 @@ type electionState struct {
 	expectsWake bool
 }
 
-// updateRole follows a change of Raft's term, leader or role.
+// updateRole follows a change of Raft's term or leader.
 func (r *replica) updateRole(termChanged bool) {
 	r.leaderStore = r.findStore(r.raft.GetLeaderID())
 	r.endObsoleteSnapshotFetch()

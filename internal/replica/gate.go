@@ -76,7 +76,6 @@ func (gate *gateState) admitAppend(r *replica, fromStore uint64, m *Envelope) bo
 
 // hasEntryBefore reports whether the log holds the entry that the entries of m follow. Otherwise Raft rejects m.
 func (r *replica) hasEntryBefore(m *Envelope) bool {
-	r.drainReady()
 	term, isStored := r.log.GetTerm(m.Index)
 	return isStored && term == m.LogTerm
 }
@@ -132,7 +131,6 @@ func (gate *gateState) block(index, term uint64) {
 
 // requestProbe unblocks the gate and sends KindResume, after which the leader resends the entries after this replica's match index.
 func (r *replica) requestProbe() {
-	r.drainReady() // The refused append may have changed the term and the leader in the current turn.
 	r.gate.blockedIndex = 0
 	if r.leader == nil {
 		r.raft.SendSignal(raftgroup.KindResume, r.raft.GetLeaderID())

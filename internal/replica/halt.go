@@ -105,8 +105,6 @@ func (r *replica) endHalt() {
 // resumeApply applies the entries that committed during the halt, over several turns.
 // The halt ends after the last one, and stays if one of them cannot be applied.
 func (r *replica) resumeApply() {
-	// Raft may have accepted a snapshot in this turn. An earlier membership change must not alter its configuration.
-	r.drainReady()
 	halt := r.halt
 	if halt == nil || (r.getRare().damage.lacksAppliedTotals && !r.loadAppliedPosition(r.applied.Index)) {
 		return

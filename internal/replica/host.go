@@ -151,7 +151,7 @@ func (s StoreStatus) getLeaderPriority() leaderPriority {
 }
 
 // StorageError is the panic value with which a Set stops when its log store fails.
-// Raft's storage interface has no other way to fail. The Set is unusable afterwards.
+// The Set is unusable afterwards.
 type StorageError struct{ Err error }
 
 func checkStorage(err error) {
