@@ -305,7 +305,7 @@ func TestTwoFullFollowersOfFiveShareTheBacklogs(t *testing.T) {
 	require.NoError(t, checkTruncationsOnTwoFullFollowers(t))
 }
 
-// checkTruncationsOnTwoFullFollowers truncates six groups. The quorum room of each follower holds the backlogs of four.
+// checkTruncationsOnTwoFullFollowers truncates six groups. The quorum reserve of each follower holds the backlogs of four.
 func checkTruncationsOnTwoFullFollowers(t *testing.T) (violation error) {
 	runWithTwoFullFollowers(t, 6, func(_ *testing.T, c *testCluster, groups []testGroup) {
 		for _, follower := range c.nodes[3:] {

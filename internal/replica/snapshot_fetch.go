@@ -62,7 +62,7 @@ type heldSnapshot struct {
 	envelope           Envelope
 	base               *pb.Position
 	group, latestGroup *pb.Descriptor
-	// chargedSequence is the last key that the fetch has charged to the quorum room, or 0.
+	// chargedSequence is the last key that the fetch has charged to the quorum reserve, or 0.
 	chargedSequence uint64
 }
 
@@ -111,7 +111,7 @@ func (s *Set) admitSnapshot(fromStore uint64, envelope *Envelope, snapshot *pb.S
 }
 
 // reserveSnapshotKeys reports whether this store has room for the keys after storedSequence.
-// If a quorum needs an exhausted store, each fetch charges them to the quorum room once.
+// If a quorum needs an exhausted store, each fetch charges them to the quorum reserve once.
 func (s *Set) reserveSnapshotKeys(envelope *Envelope, snapshot *pb.Snapshot, storedSequence uint64) (chargedSequence uint64, hasRoom bool) {
 	if fetch := s.snapshotFetches[envelope.GroupID]; fetch != nil {
 		chargedSequence = fetch.held.chargedSequence
