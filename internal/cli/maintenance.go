@@ -23,6 +23,9 @@ func newMaintenanceCommand(options *globalOptions) *cobra.Command {
 func addNodeSetFlags(command *cobra.Command, nodes *client.NodeSet) {
 	command.Flags().StringVar(&nodes.Zone, "zone", "", "select the nodes of this `zone`")
 	command.Flags().StringVar(&nodes.Host, "host", "", "select the nodes of this `host`")
+	// A node's environment has both, and a client's may have a zone for its reads.
+	ignoreEnvironment(command.Flags(), "zone")
+	ignoreEnvironment(command.Flags(), "host")
 }
 
 func newMaintenanceBeginCommand(options *globalOptions) *cobra.Command {

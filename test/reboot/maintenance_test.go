@@ -86,6 +86,10 @@ func TestMaintenanceWaitsForAnotherReservationAndForADownNode(t *testing.T) {
 		return !strings.Contains(c.Run("maintenance", "list"), "machine1")
 	})
 
+	command := c.NewCommand("maintenance", "end", c.nodes[1].Advertise)
+	command.Env = append(command.Env, "SIDELOG_ZONE=zone0", "SIDELOG_HOST=machine0")
+	require.NoError(t, command.Run(), "the environment selects no nodes")
+
 	for cause, args := range map[string][]string{
 		"expected either node addresses, or a zone or host": {"--zone", "zone0", c.nodes[0].Advertise, "--ttl", "1m"},
 		"expected either":         {"--ttl", "1m"},

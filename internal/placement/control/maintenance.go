@@ -72,7 +72,7 @@ func (c *Controller) CheckReservable(storeIDs []uint64) error {
 		for _, member := range g.config.Members {
 			isRequested := slices.Contains(storeIDs, member.StoreId)
 			isStopped := isRequested || c.getOrAddStore(member.StoreId).isUnderMaintenance()
-			if member.Learner && !(isStopped && g.busy) {
+			if member.Learner && (!isStopped || !g.busy) {
 				continue
 			}
 			if voterCount, isAffected = voterCount+1, isAffected || isRequested; isStopped {
