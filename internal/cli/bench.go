@@ -98,6 +98,11 @@ func applyLoadDefaults(flags *pflag.FlagSet, flood string, config *bench.Config)
 // applyFaultDefaults lets an ongoing fault start after a baseline and last until the window ends.
 func applyFaultDefaults(flags *pflag.FlagSet, config *bench.Config) error {
 	traits := config.Fault.GetTraits()
+	if traits.NeedsZones && !flags.Changed("nodes") {
+		if err := flags.Set("nodes", "9"); err != nil {
+			return err
+		}
+	}
 	if !traits.IsOngoing {
 		return nil
 	}

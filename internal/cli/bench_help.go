@@ -23,9 +23,12 @@ unchanged.
 Faults after which the node restarts:
   kill, power-loss  The node stops for --fault-duration.
   destroy           The same, and it restarts with an empty directory.
+  zone-kill         The node's whole zone is killed, and starts as after a reboot.
 
 Faults that last until the window ends, by default on 6 nodes for a 30 s window:
   leader-kills      Every 10 s, the hottest group's leader is killed for 3 s.
+  zone-reboots      The zones reboot in turn under maintenance, each down for 5 s.
+  zone-reboot-kill  The node is killed while another zone is down for its reboot.
   delay             The link adds 50 ms and loses 2% of the packets each way.
   slow-link         The link has 100 Mbit/s, or a tenth of its rate if that is less.
   flap              The link is down for 4 of every 8 s.
@@ -35,5 +38,5 @@ Faults that last until the window ends, by default on 6 nodes for a 30 s window:
   unwritable-side   Creating or writing a side file fails.
   trickle           450 uploads send one byte every 10 s.
 
-Link faults default to --link-rate 2000, and disk faults to --import-rate 100. Goodput
-does not wait for the replicas of a degraded node.`
+Link faults default to --link-rate 2000, disk faults to --import-rate 100, and zone
+faults to --nodes 9 in 3 zones. Goodput does not wait for a degraded node's replicas.`

@@ -3,7 +3,6 @@ package reboot_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -100,7 +99,7 @@ func stopNodes(t *testing.T, nodes ...*devcluster.Node) {
 // startAfterReboot starts nodes whose volumes seem to have been mounted again.
 func startAfterReboot(t *testing.T, nodes ...*devcluster.Node) {
 	for _, node := range nodes {
-		node.Command = append(node.Command, "--fault-mount-id", fmt.Sprint(rand.Uint64()))
+		node.SimulateReboot()
 	}
 	devtest.StartNodes(t, nodes...)
 }

@@ -138,7 +138,7 @@ func (c Config) Validate() error {
 		traits, end := fault.GetTraits(), fault.At+fault.Duration
 		require(traits.inject != nil, "fault %q is not one of %q", fault.Kind, ListFaults())
 		require(!traits.NeedsLinks || c.HasEmulatedLinks(), "fault %q needs a link rate", fault.Kind)
-		require(fault.Kind != FaultLeaderKills || len(fault.NodeIndexes) <= 1, "fault %q takes at most 1 node, not %d", fault.Kind, len(fault.NodeIndexes))
+		require(!traits.ChoosesNodes || len(fault.NodeIndexes) <= 1, "fault %q takes at most 1 node, not %d", fault.Kind, len(fault.NodeIndexes))
 		require(isLocal, "fault %q needs a local cluster", fault.Kind)
 		require(fault.At >= 0 && fault.Duration >= 0 && (end < c.Duration || end == c.Duration && traits.IsOngoing),
 			"a fault at %v that lasts %v does not end within the duration %v", fault.At, fault.Duration, c.Duration)

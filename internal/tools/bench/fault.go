@@ -58,6 +58,7 @@ type FaultReport struct {
 	// RebuildPeerCount is the number of nodes that held the other copies.
 	RebuildPeerCount int            `json:"rebuild_peer_count,omitempty"`
 	Rebuild          *RebuildReport `json:"rebuild,omitempty"`
+	Zone             *ZoneReport    `json:"zone,omitempty"`
 }
 
 // summarize fills in the fields that derive from the timeline.
@@ -89,7 +90,10 @@ func (d *driver) runFault(ctx context.Context, cluster *devcluster.Cluster, gene
 	var nodes []*devcluster.Node
 	hottestLeader := d.groups[0].GetRoute().GetLeader()
 	for _, node := range cluster.Nodes {
-		if slices.Contains(fault.NodeIndexes, node.Index) || len(fault.NodeIndexes) == 0 && node.Advertise == hottestLeader {
+		isSelected := func(node *devcluster.Node) bool {
+			return slices.Contains(fault.NodeIndexes, node.Index) || len(fault.NodeIndexes) == 0 && node.Advertise == hottestLeader
+		}
+		if isSelected(node) || fault.Kind == FaultZoneKill && slices.ContainsFunc(cluster.ListZone(node.Index), isSelected) {
 			nodes, report.Nodes = append(nodes, node), append(report.Nodes, node.Advertise)
 		}
 	}
@@ -110,11 +114,11 @@ func (d *driver) runFault(ctx context.Context, cluster *devcluster.Cluster, gene
 	}
 	report.AtSeconds = time.Since(start).Seconds()
 	d.config.logProgress("injecting %s on %v", fault.Kind, report.Nodes)
-	if fault.GetTraits().IsOngoing && fault.Kind != FaultLeaderKills {
+	if fault.GetTraits().IsOngoing && !fault.GetTraits().ChoosesNodes {
 		d.monitor.setDegradedNodes(report.Nodes)
 		defer d.monitor.setDegradedNodes(nil)
 	}
-	if err := d.holdFault(ctx, cluster, nodes); err != nil {
+	if err := d.holdFault(ctx, cluster, nodes, report); err != nil {
 		return nil, fmt.Errorf("%s: %w", fault.Kind, err)
 	}
 
@@ -136,12 +140,12 @@ func (d *driver) runFault(ctx context.Context, cluster *devcluster.Cluster, gene
 }
 
 // holdFault returns after the fault's duration.
-func (d *driver) holdFault(ctx context.Context, cluster *devcluster.Cluster, nodes []*devcluster.Node) error {
+func (d *driver) holdFault(ctx context.Context, cluster *devcluster.Cluster, nodes []*devcluster.Node, report *FaultReport) error {
 	hold, cancel := context.WithTimeout(ctx, d.config.Fault.Duration)
 	defer cancel()
 	injections, hold := errgroup.WithContext(hold)
 	for _, node := range nodes {
-		injections.Go(func() error { return d.config.Fault.GetTraits().inject(injection{d, cluster, node}, hold) })
+		injections.Go(func() error { return d.config.Fault.GetTraits().inject(injection{d, cluster, node, report, ctx}, hold) })
 	}
 	<-hold.Done()
 	return errors.Join(injections.Wait(), ctx.Err())

@@ -76,6 +76,12 @@ func (r *Report) FormatRows() [][]any {
 			add("  from 5 s after", phaseFormat, fault.After.SmallP99, fault.After.ImportMiBPerSecond, fault.After.SentMiBPerSecond, fault.After.CountFailures())
 		}
 		add("  worst group", "unwritable for %v, %d leadership moves; %d leaderships stayed", fault.MaxUnwritable, fault.MaxLeadershipMoves, fault.FinalLedGroupCount)
+		if zone := fault.Zone; zone != nil {
+			add("  zone reboots", "%.1f s", zone.RebootSeconds)
+		}
+		if zone := fault.Zone; zone != nil && zone.ServingSeconds > 0 {
+			add("  without the node", "every group served %.1f s after the zone's start", zone.ServingSeconds)
+		}
 		if rebuild := fault.Rebuild; rebuild != nil {
 			add("Rebuild", "%s of %d peers at %.0f MiB/s", humanize.IBytes(fault.RebuiltBytes), fault.RebuildPeerCount, fault.RebuildMiBPerSecond)
 			if rebuild.SpareMiBPerSecond > 0 {

@@ -18,6 +18,7 @@ const (
 	FaultPowerLoss   = "power-loss"
 	FaultDestroy     = "destroy"
 	FaultLeaderKills = "leader-kills"
+	FaultZoneKill    = "zone-kill"
 )
 
 const (
@@ -34,23 +35,30 @@ type FaultTraits struct {
 	NeedsLinks bool
 	// NeedsFaultLayer marks a fault for which all nodes run on the slower fault layer.
 	NeedsFaultLayer bool
+	// NeedsZones marks a fault for which the nodes have the zones of devcluster.GetZone.
+	NeedsZones bool
+	// ChoosesNodes marks an ongoing fault that begins at one node, and stops and starts nodes by itself.
+	ChoosesNodes bool
 	// inject keeps the fault on one node until hold ends. The caller restarts the nodes that it leaves stopped.
 	inject func(injection injection, hold context.Context) error
 }
 
 var faultKinds = map[string]FaultTraits{
-	FaultKill:         {inject: injection.killNode},
-	FaultPowerLoss:    {inject: injection.cutPower, NeedsFaultLayer: true},
-	FaultDestroy:      {inject: injection.destroyNode},
-	FaultLeaderKills:  {inject: injection.killLeaders, IsOngoing: true},
-	"delay":           {inject: injection.delayLink, IsOngoing: true, NeedsLinks: true},
-	"slow-link":       {inject: injection.throttleLink, IsOngoing: true, NeedsLinks: true},
-	"flap":            {inject: injection.flapLink, IsOngoing: true, NeedsLinks: true},
-	"stall":           {inject: injection.stallNode, IsOngoing: true},
-	"trickle":         {inject: injection.trickleUploads, IsOngoing: true},
-	"slow-disk":       {inject: injection.slowDisk, IsOngoing: true, NeedsFaultLayer: true},
-	"full-disk":       {inject: injection.fillDisk, IsOngoing: true, NeedsFaultLayer: true},
-	"unwritable-side": {inject: injection.failSideWrites, IsOngoing: true, NeedsFaultLayer: true},
+	FaultKill:          {inject: injection.killNode},
+	FaultPowerLoss:     {inject: injection.cutPower, NeedsFaultLayer: true},
+	FaultDestroy:       {inject: injection.destroyNode},
+	FaultLeaderKills:   {inject: injection.killLeaders, IsOngoing: true, ChoosesNodes: true},
+	FaultZoneKill:      {inject: injection.killForReboot, NeedsZones: true},
+	"zone-reboots":     {inject: injection.rebootZones, IsOngoing: true, NeedsZones: true, ChoosesNodes: true},
+	"zone-reboot-kill": {inject: injection.killDuringReboot, IsOngoing: true, NeedsZones: true, ChoosesNodes: true},
+	"delay":            {inject: injection.delayLink, IsOngoing: true, NeedsLinks: true},
+	"slow-link":        {inject: injection.throttleLink, IsOngoing: true, NeedsLinks: true},
+	"flap":             {inject: injection.flapLink, IsOngoing: true, NeedsLinks: true},
+	"stall":            {inject: injection.stallNode, IsOngoing: true},
+	"trickle":          {inject: injection.trickleUploads, IsOngoing: true},
+	"slow-disk":        {inject: injection.slowDisk, IsOngoing: true, NeedsFaultLayer: true},
+	"full-disk":        {inject: injection.fillDisk, IsOngoing: true, NeedsFaultLayer: true},
+	"unwritable-side":  {inject: injection.failSideWrites, IsOngoing: true, NeedsFaultLayer: true},
 }
 
 // ListFaults returns the values of FaultConfig.Kind.
@@ -64,6 +72,9 @@ type injection struct {
 	*driver
 	cluster *devcluster.Cluster
 	node    *devcluster.Node
+	report  *FaultReport
+	// runContext ends only if the run is interrupted.
+	runContext context.Context
 }
 
 func (i injection) killNode(context.Context) error { return i.node.Kill() }

@@ -104,6 +104,12 @@ func measureLocalCluster(ctx context.Context, config Config, directory string) (
 	cluster, err := devcluster.Start(ctx, devcluster.Config{
 		Binary: config.Binary, Directory: directory, NodeCount: config.NodeCount, ExtraArgs: config.ServeArgs,
 		FaultLayer: config.Fault.GetTraits().NeedsFaultLayer, FaultSeed: config.Seed, TLS: config.TLS, Network: network,
+		ConfigureNode: func(index int, _ string) (options devcluster.NodeOptions, _ error) {
+			if config.Fault.GetTraits().NeedsZones {
+				options.ExtraArgs = []string{"--zone", devcluster.GetZone(index)}
+			}
+			return options, nil
+		},
 	})
 	if err != nil {
 		return nil, err

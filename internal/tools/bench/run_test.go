@@ -83,6 +83,13 @@ func TestDestroyedNodeIsRebuilt(t *testing.T) {
 	require.EqualValues(t, 3*report.Config.GroupCount, report.Checks.ReplicaCount)
 }
 
+func TestZoneFaults(t *testing.T) {
+	const flags = "--nodes 6 --five-replica-share 1 --import-rate 8 --fault-at 1s --fault-duration 1s --fault "
+	require.Len(t, runBenchCommand(t, flags+"zone-kill").Fault.Nodes, 2)
+	require.Len(t, runBenchCommand(t, flags+"zone-reboots").Fault.Zone.RebootSeconds, 1)
+	require.Positive(t, runBenchCommand(t, flags+"zone-reboot-kill").Fault.Zone.ServingSeconds)
+}
+
 func TestOngoingFaultsDelayWrites(t *testing.T) {
 	t.Parallel()
 	for kind, minWait := range map[string]workload.Milliseconds{"delay": 100, "stall": 500} {

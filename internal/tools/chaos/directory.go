@@ -9,12 +9,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
+	"github.com/milvale/sidelog/internal/tools/faultnet"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -42,11 +44,6 @@ func (i *faultInjection) injectRestoreInPlace(ctx context.Context) error {
 	return i.restoreOldCopy(ctx, func() error { return i.target.RestoreCopy(method) })
 }
 
-// simulateReboot gives the node's next start another mount ID, so that it cannot prove its directory current.
-func (m *member) simulateReboot() {
-	m.Command = append(m.Command, fmt.Sprint("--fault-mount-id=", len(m.Command)))
-}
-
 func (i *faultInjection) getMarkerLinkPath() string { return i.target.Directory + ".marker" }
 
 // linkSyncPositionFile keeps the inode of the copied sync position file for restoreImage, because every start creates a new one.
@@ -61,7 +58,7 @@ func (i *faultInjection) linkSyncPositionFile() error {
 // restoreImage keeps the inodes of the main store's directory and of the sync position file, as a
 // block-level snapshot does, so that the node cannot tell it from its current disk after a reboot.
 func (i *faultInjection) restoreImage() error {
-	i.target.simulateReboot()
+	i.target.SimulateReboot()
 	err := i.target.RestoreCopy(devcluster.RestoreByMirrorInPlace)
 	positionPaths, listError := listFiles(i.target.Directory, identity.SyncPositionFilePrefix+"*")
 	for _, path := range positionPaths {
@@ -72,6 +69,37 @@ func (i *faultInjection) restoreImage() error {
 
 func (i *faultInjection) injectRollback(ctx context.Context) error {
 	return i.restoreOldCopy(ctx, i.restoreImage, i.linkSyncPositionFile)
+}
+
+// injectRollbackToCleanStop restores an image of a clean stop, after a later start has acknowledged writes that
+// some nodes have missed. Those keep running as its witnesses, and the others are down when the image starts.
+func (i *faultInjection) injectRollbackToCleanStop(ctx context.Context) error {
+	lagging, holders := i.others[:(len(i.members)-1)/2], i.others[(len(i.members)-1)/2:]
+	var links []faultnet.Link
+	for _, m := range lagging {
+		for _, other := range append([]*member{i.target}, holders...) {
+			links = append(links, faultnet.Link{From: m.Index, To: other.Index})
+		}
+	}
+	if err := runSteps(i.target.CheckRunning, i.target.Stop, i.target.SaveCopy, i.linkSyncPositionFile); err != nil {
+		return err
+	}
+	unblock := sync.OnceFunc(i.network.BlockLinks(append(links, reverseLinks(links)...)))
+	defer unblock()
+	return runSteps(
+		func() error { return i.target.restart(ctx) },
+		func() error { return i.holdFault(ctx, maxFaultDuration) },
+		func() error {
+			return i.damageWhileDown(ctx, func(string) error {
+				defer unblock()
+				return errors.Join(i.runOnEach(holders, func(own *faultInjection) error { return own.target.kill() }), i.restoreImage())
+			})
+		},
+		func() error { return i.holdFault(ctx, maxFaultDuration) },
+		func() error {
+			return i.runOnEach(holders, func(own *faultInjection) error { return own.target.restart(ctx) })
+		},
+	)
 }
 
 func (i *faultInjection) injectRollbackBesideLaggingNodes(ctx context.Context) error {

@@ -82,7 +82,7 @@ func (i *faultInjection) injectMajorityPowerLoss(ctx context.Context) error {
 
 func (i *faultInjection) injectTotalPowerLoss(ctx context.Context) error {
 	for _, m := range i.members {
-		m.simulateReboot()
+		m.SimulateReboot()
 	}
 	return i.cutPowerOf(ctx, len(i.others))
 }

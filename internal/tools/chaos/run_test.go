@@ -62,6 +62,17 @@ func TestClockJumpsAndReplacedDirectories(t *testing.T) {
 	}
 }
 
+func TestZoneFaults(t *testing.T) {
+	for _, name := range []string{"zone-reboots", "zone-reboot-kill", "zone-kill", "rollback-clean-stop"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := newTestConfig(t)
+			config.Faults, config.NodeCount, config.Duration = []string{name}, 6, time.Second
+			require.Positive(t, requireCleanRun(t, config).FaultCounts[name])
+		})
+	}
+}
+
 func TestDamageOnAllNodes(t *testing.T) {
 	for _, name := range []string{"record-damage", "record-damage-rebuild", "last-frame-damage", finalFaultName} {
 		t.Run(name, func(t *testing.T) {

@@ -13,15 +13,10 @@ import (
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-// With three zones, the default of five nodes makes them uneven.
-const zoneCount = 3
-
-func getZone(nodeIndex int) string { return fmt.Sprint("zone", nodeIndex%zoneCount) }
-
-// configureNode gives a local node its proxy and its zone.
+// configureNode gives a local node its proxy and its zone. The default of five nodes makes the zones uneven.
 func (r *runner) configureNode(index int, listenAddress string) (devcluster.NodeOptions, error) {
 	options, err := r.network.AddProxy(index, listenAddress)
-	options.ExtraArgs = append(options.ExtraArgs, "--zone", getZone(index))
+	options.ExtraArgs = append(options.ExtraArgs, "--zone", devcluster.GetZone(index))
 	return options, err
 }
 
@@ -34,7 +29,7 @@ func checkZoneSpread(routes []*api.Route, zones map[string]string) error {
 			counts[zones[address]]++
 		}
 		voterCount := len(route.Replicas)
-		if len(counts) < zoneCount || voterCount%2 == 1 && slices.Max(slices.Collect(maps.Values(counts))) > voterCount/2 {
+		if len(counts) < devcluster.ZoneCount || voterCount%2 == 1 && slices.Max(slices.Collect(maps.Values(counts))) > voterCount/2 {
 			return fmt.Errorf("group %s has these voters by zone: %v", route.Group, counts)
 		}
 	}
@@ -44,7 +39,7 @@ func checkZoneSpread(routes []*api.Route, zones map[string]string) error {
 func (r *runner) listZones() map[string]string {
 	zones := map[string]string{}
 	for _, m := range r.members {
-		zones[m.Advertise] = getZone(m.Index)
+		zones[m.Advertise] = devcluster.GetZone(m.Index)
 	}
 	return zones
 }
@@ -74,7 +69,7 @@ func (i *faultInjection) injectDrain(ctx context.Context) error {
 		return err
 	}
 	drained := slices.DeleteFunc(slices.Clone(i.members), func(m *member) bool {
-		return getZone(m.Index) != getZone(i.target.Index) && (m != i.others[0] || i.random.IntN(2) == 0)
+		return devcluster.GetZone(m.Index) != devcluster.GetZone(i.target.Index) && (m != i.others[0] || i.random.IntN(2) == 0)
 	})
 	return runSteps(
 		func() error { return i.setNodeStates(ctx, drained, api.NodeState_NODE_STATE_DRAINING) },
@@ -82,6 +77,45 @@ func (i *faultInjection) injectDrain(ctx context.Context) error {
 		func() error { return i.watchZoneSpread(ctx, chooseDuration(i.random, 2*time.Second, maxFaultDuration)) },
 		func() error { return i.setNodeStates(ctx, drained, api.NodeState_NODE_STATE_ACTIVE) },
 	)
+}
+
+// listZone returns the members in the zone of nodeIndex, and their nodes.
+func (r *runner) listZone(nodeIndex int) (members []*member, nodes []*devcluster.Node) {
+	for _, m := range r.members {
+		if devcluster.GetZone(m.Index) == devcluster.GetZone(nodeIndex) {
+			members, nodes = append(members, m), append(nodes, m.Node)
+		}
+	}
+	return members, nodes
+}
+
+// injectZoneReboots reboots every zone in turn under maintenance. Each hot group must take a write while a zone is down.
+func (i *faultInjection) injectZoneReboots(ctx context.Context) error {
+	i.ledGroups = i.workload.getHotGroups()
+	for offset := range devcluster.ZoneCount {
+		_, nodes := i.listZone(i.target.Index + offset)
+		if err := devcluster.RebootNodes(ctx, i.workload.client, nodes, func() error { return i.holdFault(ctx, maxDowntime) }, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// injectKillDuringZoneReboot kills the target while another zone is down, and restarts it after that zone.
+func (i *faultInjection) injectKillDuringZoneReboot(ctx context.Context) error {
+	_, nodes := i.listZone(i.target.Index + 1)
+	return devcluster.RebootNodes(ctx, i.workload.client, nodes, i.target.kill, func() error {
+		return runSteps(func() error { return i.holdFault(ctx, maxFaultDuration) }, func() error { return i.target.restart(ctx) })
+	})
+}
+
+// injectZoneKill kills the target's zone, whose nodes start as after a reboot.
+func (i *faultInjection) injectZoneKill(ctx context.Context) error {
+	members, _ := i.listZone(i.target.Index)
+	return i.runOnEach(members, func(own *faultInjection) error {
+		own.target.SimulateReboot()
+		return own.injectKill(ctx)
+	})
 }
 
 func (i *faultInjection) setNodeStates(ctx context.Context, members []*member, state api.NodeState) error {
