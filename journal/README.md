@@ -41,7 +41,8 @@ time. The [manual](../README.md#documentation) describes the present.
 - [Starting, rebuilding and giving up on full or broken disks](design/full-disk-start.md)
 - [Which store does this directory hold?](design/directory-identity.md)
 - [Readiness, trusted disks and stamps](design/readiness-and-trust.md)
-- [A clean stop as proof: modelled, and not built](design/clean-stop.md)
+- [A clean stop as proof](design/clean-stop.md)
+- [Maintenance and hosts](design/maintenance.md)
 
 ### Damage and recovery
 

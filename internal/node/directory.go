@@ -43,6 +43,9 @@ func (n *Node) bindMainStore() error {
 	if len(record.FormerStoreIDs) > 0 {
 		n.files.RetainOrphans()
 	}
+	if n.confirmation.cleanStop, err = n.directory.LoadCleanStop(n.store, outdatedCause); err != nil {
+		return err
+	}
 	n.confirmation.peers, err = n.directory.LoadConfirmations(n.store)
 	return err
 }
@@ -66,7 +69,7 @@ func (n *Node) startDirectoryTasks() {
 		}
 		return nil
 	})
-	if n.confirmation.peers != nil {
+	if n.confirmation.peers != nil || n.confirmation.cleanStop != nil {
 		n.runPeriodically("check of the unconfirmed replicas", confirmationCheckInterval, n.newConfirmationChecker())
 	}
 }

@@ -39,8 +39,10 @@ func (n *Node) flushOutbox() {
 	if len(o.writes) > 0 {
 		n.writer.Submit(o.writes...)
 	}
-	for _, frame := range o.frames {
-		n.transport.Send(frame.storeID, frame.data)
+	if !n.confirmation.cleanStop.AwaitsRevocation() {
+		for _, frame := range o.frames {
+			n.transport.Send(frame.storeID, frame.data)
+		}
 	}
 	o.writes, o.frames = slices.Delete(o.writes, 0, len(o.writes)), slices.Delete(o.frames, 0, len(o.frames))
 }

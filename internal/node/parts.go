@@ -23,7 +23,7 @@ func (n *Node) createParts() {
 	}
 	n.healthMonitor = &healthMonitor{lifecycle: n.lifecycle, files: n.files, writer: n.writer, workers: n.workers}
 	n.transport = transport.New(transport.Config{
-		StoreID: n.storeID, Address: n.config.Address, Dial: n.config.Dial, Handler: peerHandler{n}, Logger: n.config.Logger,
+		StoreID: n.storeID, Address: n.config.Address, Zone: n.config.Zone, Dial: n.config.Dial, Handler: peerHandler{n}, Logger: n.config.Logger,
 		GetMinWireVersion: n.GetRequiredVersion, Memory: n.config.Memory, Clock: n.config.Clock, Degradation: n.degradation.Detector,
 		Scheduler: n.scheduler,
 	})

@@ -69,6 +69,7 @@ func newWorker(n *Node) *worker {
 	w.inboxDrained, w.listener = sync.NewCond(&w.mutex), logstore.NewListener(w.postDurableWrites)
 	w.set = replica.NewSet(replica.Config{
 		StoreID: n.storeID, Store: n.store, Host: workerHost{w}, Logger: n.config.Logger, Confirmations: n.confirmation.getPeerConfirmations(),
+		StopProof:        n.confirmation.getStopProof(),
 		MaxProducerBytes: n.config.Memory.GetShareBytes(memory.Producers) / int64(n.config.WorkerCount),
 		Random:           rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		LeaderTokenSeed:  rand.Uint64(),

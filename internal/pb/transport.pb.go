@@ -245,7 +245,9 @@ type PeerHello struct {
 	// The last position that the sender saw from the receiver.
 	LastSeenPeerPosition *PeerSyncPosition `protobuf:"bytes,11,opt,name=last_seen_peer_position,json=lastSeenPeerPosition,proto3" json:"last_seen_peer_position,omitempty"`
 	// The sender's health, encoded as in a ping.
-	Health        uint32 `protobuf:"varint,12,opt,name=health,proto3" json:"health,omitempty"`
+	Health uint32 `protobuf:"varint,12,opt,name=health,proto3" json:"health,omitempty"`
+	// The sender's --zone. Wire version 4 ignores it, and a session outlasts the switch to version 5.
+	Zone          string `protobuf:"bytes,13,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +364,13 @@ func (x *PeerHello) GetHealth() uint32 {
 		return x.Health
 	}
 	return 0
+}
+
+func (x *PeerHello) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // BulkMessage is every control message on a bulk connection.
@@ -507,7 +516,7 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\x10PeerSyncPosition\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x1d\n" +
 	"\n" +
-	"sync_count\x18\x02 \x01(\x04R\tsyncCount\"\xc4\x04\n" +
+	"sync_count\x18\x02 \x01(\x04R\tsyncCount\"\xd8\x04\n" +
 	"\tPeerHello\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vmin_version\x18\x02 \x01(\rR\n" +
@@ -525,7 +534,8 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\rsync_position\x18\n" +
 	" \x01(\v2\".sidelog.internal.PeerSyncPositionR\fsyncPosition\x12Y\n" +
 	"\x17last_seen_peer_position\x18\v \x01(\v2\".sidelog.internal.PeerSyncPositionR\x14lastSeenPeerPosition\x12\x16\n" +
-	"\x06health\x18\f \x01(\rR\x06health\"M\n" +
+	"\x06health\x18\f \x01(\rR\x06health\x12\x12\n" +
+	"\x04zone\x18\r \x01(\tR\x04zone\"M\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_LIVENESS\x10\x01\x12\r\n" +

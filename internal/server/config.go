@@ -82,12 +82,17 @@ func (c *Config) applyDefaults() {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 }
 
+// maxDomainNameBytes keeps the zone within the peer handshake's limit.
+const maxDomainNameBytes = 1024
+
 func (c *Config) validate() error {
 	switch {
 	case c.Directory == "":
 		return errors.New("the data directory (--dir) is required")
 	case c.Insecure && c.CertDirectory != "":
 		return errors.New("--insecure and --cert-dir exclude each other")
+	case max(len(c.Zone), len(c.Host)) > maxDomainNameBytes:
+		return fmt.Errorf("--zone has %d bytes and --host %d, expected at most %d each", len(c.Zone), len(c.Host), maxDomainNameBytes)
 	case c.MaxDiskBytes != 0 && c.MaxDiskBytes < 1<<20:
 		return fmt.Errorf("--max-disk is %d bytes, expected at least 1MiB; is its unit missing?", c.MaxDiskBytes)
 	case c.LatencyTarget != 0 && (c.LatencyTarget < time.Millisecond || c.LatencyTarget > time.Second):

@@ -1,48 +1,66 @@
-# A clean stop as proof: modelled, and not built
+# A clean stop as proof
 
 ## Problem
 
-A node that dies while a zone reboots leaves its groups without a leader until [`node mark-lost`](lost-voter.md). The rebooted nodes had stopped
+A node that died while a zone rebooted left its groups without a leader until [`node mark-lost`](lost-voter.md). The rebooted nodes had stopped
 cleanly, so they could have left proof that their disks are current.
 
-No other voter can hold that proof alone. An image of the stopped disk can start, commit with the second voter, be restored again, and then
-show the same proof to the third. Any two starts must meet a common node, and in a group of 3 with one voter down, that is a node outside the group.
-**A cluster of three nodes therefore cannot have this proof.**
+## What no protocol can do
 
-## The protocol that the model accepts
+Let B stop cleanly, and share a group with A and C. In history 1, B reboots and C dies. In history 2, B's disk is imaged, B starts again, reaches only C and
+commits with it; then C dies, and B starts from the image. Every node but C sees the same in both. So if A and B elect in history 1, history 2 must be
+impossible: **a start after a clean stop may not act before a second node knows of it**, even on the same mount. Nor may a start from an earlier image,
+which could take the place of that start. A timer could only end the proof, and would delay such a start for as long as a reboot may take.
 
-1. At a clean stop, the store gives a new token to its witnesses, which keep it in memory. Only after all have answered does it store the token.
-2. A witness forgets a token when it is asked about it.
-3. A start first stores that it has begun. The token proves only the disk's next start.
-4. That start is proved if a majority of the witnesses had the token, and a voter of the group has seen no start that the disk lacks.
-5. A start on the same mount asks a majority of the witnesses before it votes, whatever they answer.
-6. Any other start waits until **every** voter has durably seen it.
+So the price cannot be zero, and the design only makes it as small as possible: any two witnesses. In a cluster of three, those are both other nodes. Such a
+cluster can survive a death during a reboot, or during a plain restart, but not both. It keeps the second, which it always had.
 
-`internal/testing/models/clean_stop_test.go` visits all 2,253,422 states of one store with three starts, three witnesses and two other voters. The store crashes
-and the witnesses restart at any step, tokens are delayed, and every content that the disk has ever had can be restored. It has no membership
-change, no voter that is restored too, and no witness whose memory is restored.
+## Protocol
 
-## Counterexamples
+1. The last write of a stop lists the **witnesses**: the store's peers outside its zone, each with its boot ID, or 0 if it was unreachable.
+2. A handshake already makes a peer store the start, and refuse every disk that lacks it. A witness **confirms** by accepting one in its recorded boot.
+   One that has restarted may be an image itself, and confirms nothing.
+3. The disk's next start, and only that, is proved when all witnesses but one have confirmed.
+4. A start on the same mount sends no Raft message until two witnesses can no longer confirm: it has met them, they were unreachable at the stop, or they are declared lost.
+   The duty outlasts crashes, and no stop replaces the list until then.
+5. Any other start needs reports from a quorum of the other voters, also for the [second proof](../bugs/storage/outdated-copy.md#fix).
+6. The proof covers a replica only if it had no doubt at the stop, and every such quorum has two witnesses. So no other voter of 3 may be in the store's zone, and one of 5 may.
+7. It covers the replica only while its witness voters, except one, report the configuration of the stop. Reports lag by at most one change, after which every
+   quorum still has two witnesses. The stop checkpoints the groups that have moved, because the stored commit index of an idle one does not cover its last change.
 
-Each ends with a start that is proved by the image, and lacks a record of start 2.
+A stop writes no list if the loss of one zone, or of two nodes, would leave fewer than two witnesses. Rule 4 therefore blocks a restart only in a failure
+that the cluster is not built to survive. That excludes clusters of 3 and 4, and nodes in the larger zones of a cluster of 2, 2 and 1.
 
-| Without | Start 2 |
+Nothing is sent at the stop, and witnesses keep nothing new. The only new wire field is the zone in the handshake.
+
+## Model
+
+`internal/testing/models/clean_stop_test.go` visits every state of one store and up to five peers. The store crashes or stops at any step, every content that its disk has
+had can be restored, and any peer can be restored to an image that has seen nothing.
+
+| Other voters, further witnesses | Starts | States |
+|---|---|---|
+| 2, 2 | 3 | 11,967 |
+| 4 with one in the store's zone, 1 | 3 | 37,626 |
+| 2 with one in the store's zone, 3 | 3 | 32,404 |
+| 2, 1 | 4 | 270,428 |
+| 2, 2; run once, since it is slow | 4 | 635,204 |
+| 4 with one in the store's zone, 1; run once | 4 | 2,288,866 |
+
+Removing any of eight rules gives a counterexample, and a further test enumerates the quorums of rule 7. The model has one group and a fixed set of witnesses. It has no
+declaration of loss and no restored memory. With a fixed set, "no stop replaces the list" is redundant, because a stop that writes one has reached two witnesses.
+The first version restored peers at any step, and ran out of 12 GB. A restore matters only just before a handshake that the peer would refuse.
+
+`node/clean_stop_test.go` has a test and a mutant for each rule on real stores, and `chaos` has the fault `rollback-clean-stop`.
+
+## Options
+
+| Option | Why not |
 |---|---|
-| Rule 1's order | The stop crashes with the token on disk. Start 2 asks a witness before the token reaches it. |
-| Rule 2 | It leaves the token with the witnesses. |
-| Rule 3 | It is imaged after it has begun, waits for all voters, and asks no witness. The voters have seen no start that this image lacks. The first design had this fault. |
-| The majority in rule 4 | It asks two witnesses, and the image asks the third. |
-| The voter in rule 4 | It waits for all voters, and asks no witness. An image from before the stop has no token, so it could not ask. |
-| Rule 5 | It is a plain restart, which no witness notices. |
-| "Every" in rule 6 | It takes its bound from the leader alone, and the image then meets the other voter. |
-
-The first sketch had neither rule 3 nor the voter of rule 4.
-
-## Why it is not built
-
-Two rules take away what works today.
-
-- **Rule 5.** A plain restart now needs only a majority of each group. After a clean stop it would need a majority of the witnesses, or every voter. A stop cannot
-  know whether a reboot follows, so a partial cold start would regress. The token should come only from a stop that an operator has announced as a reboot, as a maintenance command would.
-- **Rule 6** forbids the [second proof](../bugs/storage/outdated-copy.md#fix), by which a rebooted node joins a working leader while another voter is down. The entry of that proof would have to
-  name the start, so that its quorum has seen it. That is a new entry field, and needs a model with five voters.
+| Tokens that three witnesses hold in memory, with majorities (the first model, 2.25 million states) | A plain restart needed two of three particular nodes, and a rebooted node could not join a leader while a voter was down. It also needed a deposit, a query and seven rules. The handshake already is a token that can be used once. |
+| Proof only for a stop under maintenance | A reboot by `systemctl` or a power button would get none, and the price is the same whenever the proof exists. |
+| Witnesses in the store's own zone | They reboot with it. Proving each other is circular: a zone can be restored from snapshots as a whole. |
+| Only the peers that run at the stop as witnesses | After five nodes stop in turn, the second would need two of the last three. A cold start of the first three would hang. |
+| An entry that names the start, instead of rule 5 | It would let a rebooted voter of 3 join across a cut link to the other follower, which is all that rule 5 takes away. But followers would store positions that the store has not checked, and overwrite evidence. |
+| Treat every start after a clean stop as unproved | Each restart would write a value per replica, and every later replica of the store would need reports. |
+| Tolerate a dead host with several nodes | Each further witness that a proof may lack is one more that a restart needs. Such a death still takes `node mark-lost`. |

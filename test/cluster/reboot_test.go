@@ -251,7 +251,7 @@ func logContains(node *devcluster.Node, text string) bool {
 	return strings.Contains(string(log), text)
 }
 
-func TestGroupServesIfANodeDiesDuringAnotherNodesPlannedReboot(t *testing.T) {
+func TestClusterOfThreeServesIfANodeDiesDuringAnotherNodesPlannedReboot(t *testing.T) {
 	devtest.RunInParallel(t)
 	sh, cluster := clitest.StartCluster(t, devcluster.Config{})
 	sh.Run("group", "create", "events")
@@ -263,5 +263,5 @@ func TestGroupServesIfANodeDiesDuringAnotherNodesPlannedReboot(t *testing.T) {
 	replaceMount(rebooted)
 	require.NoError(t, rebooted.Restart(t.Context()))
 	_, _, err := sh.WithInput("second").TryRun("append", "events", "--timeout", "10s")
-	knownbug.ExpectFailure(t, "A node that dies while others reboot leaves its groups without a leader", err)
+	knownbug.ExpectFailure(t, "In a small cluster, a node that dies while another reboots leaves its groups without a leader", err)
 }

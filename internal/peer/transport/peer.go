@@ -69,6 +69,8 @@ type peer struct {
 	hasConnected bool
 	// lastError is the last failure to connect since the last round trip.
 	lastError error
+	// zone is from the handshake of the last session.
+	zone string
 }
 
 func newPeer(t *Transport, storeID uint64) *peer {

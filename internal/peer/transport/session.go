@@ -120,6 +120,9 @@ func (p *peer) openSession(ctx context.Context, result dialResult) *session {
 		pingDue:     make(chan struct{}, 1),
 	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
+	p.mu.Lock()
+	p.zone = result.hello.Zone
+	p.mu.Unlock()
 	p.session.Store(s)
 	p.recordRoundTrip(result.hello.Health)
 	return s

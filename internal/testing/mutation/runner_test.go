@@ -30,7 +30,7 @@ type mutant struct {
 
 func listMutants(t *testing.T) (mutants []mutant) {
 	byName := map[string]mutation{}
-	for _, m := range slices.Concat(mutations, segmentMutations, raftMutations, raftGroupMutations, damageMutations, backupMutations, importMutations) {
+	for _, m := range slices.Concat(mutations, segmentMutations, raftMutations, raftGroupMutations, damageMutations, backupMutations, importMutations, cleanStopMutations) {
 		byName[m.name] = m
 		mutants = append(mutants, mutant{m.name, []mutation{m}, m.test})
 	}

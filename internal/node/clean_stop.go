@@ -1,0 +1,84 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/disk"
+	"github.com/milvale/sidelog/internal/storage/identity"
+)
+
+// This file connects identity.CleanStop to the peers (I7).
+
+const configurationSaveTimeout = 2 * time.Second
+
+// getStopProof returns a nil interface for a start without the record of a clean stop.
+func (m *confirmationMonitor) getStopProof() replica.StopProof {
+	if m.cleanStop == nil {
+		return nil
+	}
+	return m.cleanStop
+}
+
+// chooseWitnesses returns nil unless Drain has announced a stop that should leave a record. A record that is not revoked must
+// stay, because the next one may have other witnesses. It must run while the peers are connected.
+func (n *Node) chooseWitnesses() []identity.Witness {
+	if n.transport == nil || !n.isStopping.Load() || n.GetClusterVersion() < pb.ClusterVersion5 || !n.directory.NeedsCleanStop() ||
+		n.confirmation.cleanStop.AwaitsRevocation() || n.files.GetSpaceLevel() >= disk.SpaceExhausted {
+		return nil
+	}
+	peersByZone := map[string][]identity.Witness{}
+	for _, storeID := range n.listPeers() {
+		// The nodes of one zone may reboot together, and be restored together.
+		if bootID, zone := n.transport.DescribeSession(storeID); zone == "" || zone != n.config.Zone {
+			peersByZone[zone] = append(peersByZone[zone], identity.Witness{StoreID: storeID, BootID: bootID})
+		}
+	}
+	return identity.ChooseWitnesses(peersByZone)
+}
+
+// saveConfigurations lets the proof cover the groups that have moved. Those that it misses only wait as after a crash.
+func (n *Node) saveConfigurations() {
+	ctx, cancel := context.WithTimeout(n.ctx, configurationSaveTimeout)
+	defer cancel()
+	for _, w := range n.workers {
+		_, _ = callWorker(ctx, w, func(set *replica.Set, done func(struct{}, *api.Error)) {
+			set.SaveConfigurations(func() { done(struct{}{}, nil) })
+		})
+	}
+}
+
+// saveCleanStop runs once the transport and the writer are closed. A failure only costs the next start its proof.
+func (n *Node) saveCleanStop(witnesses []identity.Witness) {
+	if len(witnesses) == 0 || !errors.Is(context.Cause(n.ctx), errClosed) {
+		return
+	}
+	if err := n.directory.SaveCleanStop(n.store, witnesses); err != nil {
+		n.config.Logger.Warn("cannot record the clean stop; after a reboot the replicas wait for all other voters", "error", err)
+	} else {
+		n.config.Logger.Info("recorded the clean stop", "witnesses", len(witnesses))
+	}
+}
+
+// recordWitnessAnswer takes the arguments of identity.CleanStop.RecordAnswer. It does not block.
+func (n *Node) recordWitnessAnswer(storeID, bootID uint64) {
+	stop := n.confirmation.cleanStop
+	if !stop.RecordAnswer(storeID, bootID) {
+		return
+	}
+	if stop.IsProved() {
+		n.config.Logger.Info("the witnesses of the clean stop have confirmed that the data directory is current")
+		return
+	}
+	n.writer.Submit(identity.NewCleanStopRemoval())
+	// flushOutbox has dropped their frames until now.
+	for _, peerID := range n.listPeers() {
+		if bootID, _ := n.transport.DescribeSession(peerID); bootID != 0 {
+			n.workers.reportStoreEvent(peerID, replica.StoreReconnected)
+		}
+	}
+}

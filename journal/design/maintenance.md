@@ -1,0 +1,31 @@
+# Maintenance and hosts
+
+## Problem
+
+`safe-to-stop` passed for each node of a zone although together they held majorities. It reserved nothing, so the safe procedure was one machine at a time: 25 hours for 300.
+A drained zone that was down for 6 minutes was rebuilt elsewhere. With one node per drive, half of the groups of 5 had two voters on one machine, and `status` said healthy.
+
+## Reservation
+
+A reservation is one field of a store's catalog record, its deadline. The store's state is unchanged, so a drain or a decommissioning outlasts it.
+
+The health check asks the nodes and can take seconds, so it runs without the lock. The step that commits then refuses if another store was reserved meanwhile, or if a
+group's present configuration has no majority outside the reserved stores. A move within a zone passes through four voters with two in that zone. So a learner counts
+as a voter while its group has an action in flight, and none is promoted beside another reserved voter afterwards.
+
+| Option | Why not |
+|---|---|
+| One reservation at a time | Hosts that share no group can reboot together, and the check needs the union anyway. |
+| Reserve, check, and release on failure | Each refused attempt of `--wait` would move all leaderships. |
+| An owner for each reservation | A crashed script's successor could not end it. The TTL bounds the harm of a forgotten one. |
+| Skip the check when a reservation is extended | Exit code 0 would no longer mean that the nodes may stop. |
+
+## Hosts
+
+The allocator's zone rules now run on two levels. A host's limit is computed within the zone's: with zones of one, one and four hosts, five replicas fit on five
+hosts only with three in one zone, and a separate limit would report a violation that no move may fix.
+
+The default is the host part of the advertised address, because an option alone would leave existing clusters exposed. The meta leader derives it, so it needs no
+stored field. On loopback all nodes share one host, which constrains nothing. `os.Hostname` differs between the containers of one machine, so it would be no better.
+
+Balancing tries the fullest store of the receiver's host as a donor. Otherwise a new drive stays empty while the fullest store's groups all have a replica on its host.
