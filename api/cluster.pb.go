@@ -3510,7 +3510,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x1e\n" +
 	"\x1aNODE_STATE_DECOMMISSIONING\x10\x02\x12\x1d\n" +
 	"\x19NODE_STATE_DECOMMISSIONED\x10\x03\x12\x13\n" +
-	"\x0fNODE_STATE_LOST\x10\x042\xe9\x0e\n" +
+	"\x0fNODE_STATE_LOST\x10\x042\xbc\x0f\n" +
 	"\aCluster\x129\n" +
 	"\x04Init\x12\x17.sidelog.v1.InitRequest\x1a\x18.sidelog.v1.InitResponse\x12C\n" +
 	"\fCreateGroups\x12\x1f.sidelog.v1.CreateGroupsRequest\x1a\x12.sidelog.v1.Routes\x12N\n" +
@@ -3536,7 +3536,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\fRecoverGroup\x12\x1f.sidelog.v1.RecoverGroupRequest\x1a .sidelog.v1.RecoverGroupResponse\x12N\n" +
 	"\vRecoverMeta\x12\x1e.sidelog.v1.RecoverMetaRequest\x1a\x1f.sidelog.v1.RecoverMetaResponse\x129\n" +
 	"\bListJobs\x12\x1b.sidelog.v1.ListJobsRequest\x1a\x10.sidelog.v1.Jobs\x12?\n" +
-	"\x06SetJob\x12\x19.sidelog.v1.SetJobRequest\x1a\x1a.sidelog.v1.SetJobResponse\x12T\n" +
+	"\x06SetJob\x12\x19.sidelog.v1.SetJobRequest\x1a\x1a.sidelog.v1.SetJobResponse\x12Q\n" +
+	"\fReportImport\x12\x1f.sidelog.v1.ReportImportRequest\x1a .sidelog.v1.ReportImportResponse\x12T\n" +
 	"\x11RevokeCertificate\x12\x1e.sidelog.v1.RevokedCertificate\x1a\x1f.sidelog.v1.RevokedCertificates\x12f\n" +
 	"\x17ListRevokedCertificates\x12*.sidelog.v1.ListRevokedCertificatesRequest\x1a\x1f.sidelog.v1.RevokedCertificatesB Z\x1egithub.com/milvale/sidelog/apib\x06proto3"
 
@@ -3603,9 +3604,11 @@ var file_api_cluster_proto_goTypes = []any{
 	(*Overview)(nil),                       // 45: sidelog.v1.Overview
 	(*ListJobsRequest)(nil),                // 46: sidelog.v1.ListJobsRequest
 	(*SetJobRequest)(nil),                  // 47: sidelog.v1.SetJobRequest
-	(*GroupOverview)(nil),                  // 48: sidelog.v1.GroupOverview
-	(*Jobs)(nil),                           // 49: sidelog.v1.Jobs
-	(*SetJobResponse)(nil),                 // 50: sidelog.v1.SetJobResponse
+	(*ReportImportRequest)(nil),            // 48: sidelog.v1.ReportImportRequest
+	(*GroupOverview)(nil),                  // 49: sidelog.v1.GroupOverview
+	(*Jobs)(nil),                           // 50: sidelog.v1.Jobs
+	(*SetJobResponse)(nil),                 // 51: sidelog.v1.SetJobResponse
+	(*ReportImportResponse)(nil),           // 52: sidelog.v1.ReportImportResponse
 }
 var file_api_cluster_proto_depIdxs = []int32{
 	42, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
@@ -3652,35 +3655,37 @@ var file_api_cluster_proto_depIdxs = []int32{
 	37, // 41: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
 	46, // 42: sidelog.v1.Cluster.ListJobs:input_type -> sidelog.v1.ListJobsRequest
 	47, // 43: sidelog.v1.Cluster.SetJob:input_type -> sidelog.v1.SetJobRequest
-	39, // 44: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
-	41, // 45: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
-	2,  // 46: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 47: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 48: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 49: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 50: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	11, // 51: sidelog.v1.Cluster.WatchRoutes:output_type -> sidelog.v1.RouteChanges
-	3,  // 52: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	3,  // 53: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
-	3,  // 54: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
-	44, // 55: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	20, // 56: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	20, // 57: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
-	48, // 58: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
-	24, // 59: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	24, // 60: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	29, // 61: sidelog.v1.Cluster.OmitLostNode:output_type -> sidelog.v1.OmitLostNodeResponse
-	31, // 62: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	27, // 63: sidelog.v1.Cluster.SetMaintenance:output_type -> sidelog.v1.SetMaintenanceResponse
-	33, // 64: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	35, // 65: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
-	38, // 66: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
-	49, // 67: sidelog.v1.Cluster.ListJobs:output_type -> sidelog.v1.Jobs
-	50, // 68: sidelog.v1.Cluster.SetJob:output_type -> sidelog.v1.SetJobResponse
-	40, // 69: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
-	40, // 70: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
-	46, // [46:71] is the sub-list for method output_type
-	21, // [21:46] is the sub-list for method input_type
+	48, // 44: sidelog.v1.Cluster.ReportImport:input_type -> sidelog.v1.ReportImportRequest
+	39, // 45: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
+	41, // 46: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
+	2,  // 47: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 48: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 49: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 50: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 51: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	11, // 52: sidelog.v1.Cluster.WatchRoutes:output_type -> sidelog.v1.RouteChanges
+	3,  // 53: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	3,  // 54: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
+	3,  // 55: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
+	44, // 56: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	20, // 57: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	20, // 58: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
+	49, // 59: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
+	24, // 60: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	24, // 61: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	29, // 62: sidelog.v1.Cluster.OmitLostNode:output_type -> sidelog.v1.OmitLostNodeResponse
+	31, // 63: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	27, // 64: sidelog.v1.Cluster.SetMaintenance:output_type -> sidelog.v1.SetMaintenanceResponse
+	33, // 65: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	35, // 66: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	38, // 67: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	50, // 68: sidelog.v1.Cluster.ListJobs:output_type -> sidelog.v1.Jobs
+	51, // 69: sidelog.v1.Cluster.SetJob:output_type -> sidelog.v1.SetJobResponse
+	52, // 70: sidelog.v1.Cluster.ReportImport:output_type -> sidelog.v1.ReportImportResponse
+	40, // 71: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
+	40, // 72: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
+	47, // [47:73] is the sub-list for method output_type
+	21, // [21:47] is the sub-list for method input_type
 	21, // [21:21] is the sub-list for extension type_name
 	21, // [21:21] is the sub-list for extension extendee
 	0,  // [0:21] is the sub-list for field type_name

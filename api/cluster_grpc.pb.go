@@ -42,6 +42,7 @@ const (
 	Cluster_RecoverMeta_FullMethodName             = "/sidelog.v1.Cluster/RecoverMeta"
 	Cluster_ListJobs_FullMethodName                = "/sidelog.v1.Cluster/ListJobs"
 	Cluster_SetJob_FullMethodName                  = "/sidelog.v1.Cluster/SetJob"
+	Cluster_ReportImport_FullMethodName            = "/sidelog.v1.Cluster/ReportImport"
 	Cluster_RevokeCertificate_FullMethodName       = "/sidelog.v1.Cluster/RevokeCertificate"
 	Cluster_ListRevokedCertificates_FullMethodName = "/sidelog.v1.Cluster/ListRevokedCertificates"
 )
@@ -104,6 +105,7 @@ type ClusterClient interface {
 	// SetJob returns once the leader of every group enforces the settings, and has answered the appends of a stopped job that it
 	// had accepted. If that is not certain after 20 s, it fails with CODE_CONFLICT; the settings are stored. It needs cluster version 5.
 	SetJob(ctx context.Context, in *SetJobRequest, opts ...grpc.CallOption) (*SetJobResponse, error)
+	ReportImport(ctx context.Context, in *ReportImportRequest, opts ...grpc.CallOption) (*ReportImportResponse, error)
 	// RevokeCertificate makes every node refuse a certificate for good. It returns
 	// the whole list once every live node enforces it.
 	RevokeCertificate(ctx context.Context, in *RevokedCertificate, opts ...grpc.CallOption) (*RevokedCertificates, error)
@@ -357,6 +359,16 @@ func (c *clusterClient) SetJob(ctx context.Context, in *SetJobRequest, opts ...g
 	return out, nil
 }
 
+func (c *clusterClient) ReportImport(ctx context.Context, in *ReportImportRequest, opts ...grpc.CallOption) (*ReportImportResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReportImportResponse)
+	err := c.cc.Invoke(ctx, Cluster_ReportImport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) RevokeCertificate(ctx context.Context, in *RevokedCertificate, opts ...grpc.CallOption) (*RevokedCertificates, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RevokedCertificates)
@@ -435,6 +447,7 @@ type ClusterServer interface {
 	// SetJob returns once the leader of every group enforces the settings, and has answered the appends of a stopped job that it
 	// had accepted. If that is not certain after 20 s, it fails with CODE_CONFLICT; the settings are stored. It needs cluster version 5.
 	SetJob(context.Context, *SetJobRequest) (*SetJobResponse, error)
+	ReportImport(context.Context, *ReportImportRequest) (*ReportImportResponse, error)
 	// RevokeCertificate makes every node refuse a certificate for good. It returns
 	// the whole list once every live node enforces it.
 	RevokeCertificate(context.Context, *RevokedCertificate) (*RevokedCertificates, error)
@@ -517,6 +530,9 @@ func (UnimplementedClusterServer) ListJobs(context.Context, *ListJobsRequest) (*
 }
 func (UnimplementedClusterServer) SetJob(context.Context, *SetJobRequest) (*SetJobResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetJob not implemented")
+}
+func (UnimplementedClusterServer) ReportImport(context.Context, *ReportImportRequest) (*ReportImportResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportImport not implemented")
 }
 func (UnimplementedClusterServer) RevokeCertificate(context.Context, *RevokedCertificate) (*RevokedCertificates, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeCertificate not implemented")
@@ -952,6 +968,24 @@ func _Cluster_SetJob_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_ReportImport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReportImportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ReportImport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ReportImport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ReportImport(ctx, req.(*ReportImportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_RevokeCertificate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RevokedCertificate)
 	if err := dec(in); err != nil {
@@ -1082,6 +1116,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetJob",
 			Handler:    _Cluster_SetJob_Handler,
+		},
+		{
+			MethodName: "ReportImport",
+			Handler:    _Cluster_ReportImport_Handler,
 		},
 		{
 			MethodName: "RevokeCertificate",

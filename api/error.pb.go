@@ -240,9 +240,11 @@ type Error struct {
 	// With CODE_CONFLICT: the setting may have changed after the version that the request names.
 	Superseded bool `protobuf:"varint,20,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// With CODE_DAMAGED from ReadRecord: as in ReadRecordResponse.
-	GroupId       uint64 `protobuf:"varint,21,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GroupId uint64 `protobuf:"varint,21,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// With CODE_OVERLOADED: the job is at the rate that an operator has set.
+	JobRateLimited bool `protobuf:"varint,40,opt,name=job_rate_limited,json=jobRateLimited,proto3" json:"job_rate_limited,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -352,6 +354,13 @@ func (x *Error) GetGroupId() uint64 {
 	return 0
 }
 
+func (x *Error) GetJobRateLimited() bool {
+	if x != nil {
+		return x.JobRateLimited
+	}
+	return false
+}
+
 // Snapshot locates an application snapshot.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -412,7 +421,7 @@ var File_api_error_proto protoreflect.FileDescriptor
 const file_api_error_proto_rawDesc = "" +
 	"\n" +
 	"\x0fapi/error.proto\x12\n" +
-	"sidelog.v1\"\xb5\x03\n" +
+	"sidelog.v1\"\xdf\x03\n" +
 	"\x05Error\x12$\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x10.sidelog.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12-\n" +
@@ -427,7 +436,8 @@ const file_api_error_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18\x14 \x01(\bR\n" +
 	"superseded\x12\x19\n" +
-	"\bgroup_id\x18\x15 \x01(\x04R\agroupIdB\x12\n" +
+	"\bgroup_id\x18\x15 \x01(\x04R\agroupId\x12(\n" +
+	"\x10job_rate_limited\x18( \x01(\bR\x0ejobRateLimitedB\x12\n" +
 	"\x10_available_bytes\"G\n" +
 	"\bSnapshot\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12#\n" +

@@ -35,6 +35,7 @@ func (m *Error) CloneVT() *Error {
 	r.NodeDegraded = m.NodeDegraded
 	r.Superseded = m.Superseded
 	r.GroupId = m.GroupId
+	r.JobRateLimited = m.JobRateLimited
 	if rhs := m.AvailableBytes; rhs != nil {
 		tmpVal := *rhs
 		r.AvailableBytes = &tmpVal
@@ -107,6 +108,9 @@ func (this *Error) EqualVT(that *Error) bool {
 	if this.GroupId != that.GroupId {
 		return false
 	}
+	if this.JobRateLimited != that.JobRateLimited {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -168,6 +172,18 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.JobRateLimited {
+		i--
+		if m.JobRateLimited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.GroupId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupId))
@@ -334,6 +350,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.GroupId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.GroupId))
+	}
+	if m.JobRateLimited {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -639,6 +658,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JobRateLimited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.JobRateLimited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1042,6 +1081,26 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JobRateLimited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.JobRateLimited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,9 +1,16 @@
 package api
 
-import "strings"
+import (
+	"strings"
+	"time"
+)
 
-// MaxJobWeight is the highest Job.weight.
-const MaxJobWeight = 1000
+const (
+	// MaxJobWeight is the highest Job.weight.
+	MaxJobWeight = 1000
+	// ImportReportInterval is the period of a running importer's ReportImport calls.
+	ImportReportInterval = 5 * time.Second
+)
 
 // Label returns the state's name in lower case, such as "paused".
 func (s JobState) Label() string {
@@ -36,4 +43,15 @@ func (r *SetJobRequest) Validate() error {
 }
 
 // HasActivity reports whether any node has had a request of the job.
-func (j *Job) HasActivity() bool { return j.LastActivityUnixMs != 0 || j.UploadsInFlight > 0 }
+func (j *Job) HasActivity() bool {
+	return j.LastActivityUnixMs != 0 || j.UploadsInFlight > 0 || len(j.Runs) > 0
+}
+
+// GetLastEventUnixMs returns the time of the job's last activity, change or report.
+func (j *Job) GetLastEventUnixMs() int64 {
+	lastUnixMs := max(j.LastActivityUnixMs, j.ChangeTimeUnixMs)
+	for _, run := range j.Runs {
+		lastUnixMs = max(lastUnixMs, run.ReportTimeUnixMs)
+	}
+	return lastUnixMs
+}

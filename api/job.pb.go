@@ -30,8 +30,14 @@ const (
 	JobState_JOB_STATE_PAUSED JobState = 1
 	// Leaders refuse the job's new records with CODE_JOB_CANCELLED, and importers fail.
 	JobState_JOB_STATE_CANCELLED JobState = 2
-	// Nothing has arrived for a few seconds.
+	// Nothing has arrived for a few seconds, and no importer has reported why.
 	JobState_JOB_STATE_IDLE JobState = 3
+	// The latest runs have saved all their files.
+	JobState_JOB_STATE_FINISHED JobState = 4
+	// One of the latest runs has ended without that.
+	JobState_JOB_STATE_FAILED JobState = 5
+	// One of the latest runs has stopped reporting.
+	JobState_JOB_STATE_INTERRUPTED JobState = 6
 )
 
 // Enum value maps for JobState.
@@ -41,12 +47,18 @@ var (
 		1: "JOB_STATE_PAUSED",
 		2: "JOB_STATE_CANCELLED",
 		3: "JOB_STATE_IDLE",
+		4: "JOB_STATE_FINISHED",
+		5: "JOB_STATE_FAILED",
+		6: "JOB_STATE_INTERRUPTED",
 	}
 	JobState_value = map[string]int32{
-		"JOB_STATE_RUNNING":   0,
-		"JOB_STATE_PAUSED":    1,
-		"JOB_STATE_CANCELLED": 2,
-		"JOB_STATE_IDLE":      3,
+		"JOB_STATE_RUNNING":     0,
+		"JOB_STATE_PAUSED":      1,
+		"JOB_STATE_CANCELLED":   2,
+		"JOB_STATE_IDLE":        3,
+		"JOB_STATE_FINISHED":    4,
+		"JOB_STATE_FAILED":      5,
+		"JOB_STATE_INTERRUPTED": 6,
 	}
 )
 
@@ -96,9 +108,13 @@ type Job struct {
 	BytesPerSecond float64 `protobuf:"fixed64,8,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	// Includes those that wait for admission.
 	UploadsInFlight uint64 `protobuf:"varint,9,opt,name=uploads_in_flight,json=uploadsInFlight,proto3" json:"uploads_in_flight,omitempty"`
-	// When the first bytes after an idle minute arrived, and when the last ones did. 0 if none have.
+	// When the first request after an idle minute arrived, and when the last request or bytes did. 0 if none have.
 	StartTimeUnixMs    int64 `protobuf:"varint,10,opt,name=start_time_unix_ms,json=startTimeUnixMs,proto3" json:"start_time_unix_ms,omitempty"`
 	LastActivityUnixMs int64 `protobuf:"varint,11,opt,name=last_activity_unix_ms,json=lastActivityUnixMs,proto3" json:"last_activity_unix_ms,omitempty"`
+	// The latest report first.
+	Runs []*ImportRun `protobuf:"bytes,12,rep,name=runs,proto3" json:"runs,omitempty"`
+	// The sum over the runs that no later one has followed. Absent without runs.
+	RemainingFileCount *uint64 `protobuf:"varint,13,opt,name=remaining_file_count,json=remainingFileCount,proto3,oneof" json:"remaining_file_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -210,6 +226,214 @@ func (x *Job) GetLastActivityUnixMs() int64 {
 	return 0
 }
 
+func (x *Job) GetRuns() []*ImportRun {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Job) GetRemainingFileCount() uint64 {
+	if x != nil && x.RemainingFileCount != nil {
+		return *x.RemainingFileCount
+	}
+	return 0
+}
+
+// ImportRun is the last report of one importer.
+type ImportRun struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	RunId              uint64                 `protobuf:"fixed64,1,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	State              JobState               `protobuf:"varint,2,opt,name=state,proto3,enum=sidelog.v1.JobState" json:"state,omitempty"`
+	RemainingFileCount uint64                 `protobuf:"varint,3,opt,name=remaining_file_count,json=remainingFileCount,proto3" json:"remaining_file_count,omitempty"`
+	// By the clock of the node that got the report.
+	StartTimeUnixMs  int64 `protobuf:"varint,4,opt,name=start_time_unix_ms,json=startTimeUnixMs,proto3" json:"start_time_unix_ms,omitempty"`
+	ReportTimeUnixMs int64 `protobuf:"varint,5,opt,name=report_time_unix_ms,json=reportTimeUnixMs,proto3" json:"report_time_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ImportRun) Reset() {
+	*x = ImportRun{}
+	mi := &file_api_job_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportRun) ProtoMessage() {}
+
+func (x *ImportRun) ProtoReflect() protoreflect.Message {
+	mi := &file_api_job_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportRun.ProtoReflect.Descriptor instead.
+func (*ImportRun) Descriptor() ([]byte, []int) {
+	return file_api_job_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ImportRun) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *ImportRun) GetState() JobState {
+	if x != nil {
+		return x.State
+	}
+	return JobState_JOB_STATE_RUNNING
+}
+
+func (x *ImportRun) GetRemainingFileCount() uint64 {
+	if x != nil {
+		return x.RemainingFileCount
+	}
+	return 0
+}
+
+func (x *ImportRun) GetStartTimeUnixMs() int64 {
+	if x != nil {
+		return x.StartTimeUnixMs
+	}
+	return 0
+}
+
+func (x *ImportRun) GetReportTimeUnixMs() int64 {
+	if x != nil {
+		return x.ReportTimeUnixMs
+	}
+	return 0
+}
+
+// ReportImportRequest is optional, and only changes how the job is listed. An importer sends it to any node, every 5 s and at its end.
+type ReportImportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	// Random, and the same in all reports of one run.
+	RunId uint64 `protobuf:"fixed64,2,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// Running, finished or failed.
+	State              JobState `protobuf:"varint,3,opt,name=state,proto3,enum=sidelog.v1.JobState" json:"state,omitempty"`
+	RemainingFileCount uint64   `protobuf:"varint,4,opt,name=remaining_file_count,json=remainingFileCount,proto3" json:"remaining_file_count,omitempty"`
+	// The time since the run's start.
+	DurationMs    uint64 `protobuf:"varint,5,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportImportRequest) Reset() {
+	*x = ReportImportRequest{}
+	mi := &file_api_job_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportImportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportImportRequest) ProtoMessage() {}
+
+func (x *ReportImportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_job_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportImportRequest.ProtoReflect.Descriptor instead.
+func (*ReportImportRequest) Descriptor() ([]byte, []int) {
+	return file_api_job_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReportImportRequest) GetJobId() string {
+	if x != nil {
+		return x.JobId
+	}
+	return ""
+}
+
+func (x *ReportImportRequest) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *ReportImportRequest) GetState() JobState {
+	if x != nil {
+		return x.State
+	}
+	return JobState_JOB_STATE_RUNNING
+}
+
+func (x *ReportImportRequest) GetRemainingFileCount() uint64 {
+	if x != nil {
+		return x.RemainingFileCount
+	}
+	return 0
+}
+
+func (x *ReportImportRequest) GetDurationMs() uint64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+type ReportImportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportImportResponse) Reset() {
+	*x = ReportImportResponse{}
+	mi := &file_api_job_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportImportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportImportResponse) ProtoMessage() {}
+
+func (x *ReportImportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_job_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportImportResponse.ProtoReflect.Descriptor instead.
+func (*ReportImportResponse) Descriptor() ([]byte, []int) {
+	return file_api_job_proto_rawDescGZIP(), []int{3}
+}
+
 type Jobs struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest activity or change first.
@@ -222,7 +446,7 @@ type Jobs struct {
 
 func (x *Jobs) Reset() {
 	*x = Jobs{}
-	mi := &file_api_job_proto_msgTypes[1]
+	mi := &file_api_job_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +458,7 @@ func (x *Jobs) String() string {
 func (*Jobs) ProtoMessage() {}
 
 func (x *Jobs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_job_proto_msgTypes[1]
+	mi := &file_api_job_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +471,7 @@ func (x *Jobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Jobs.ProtoReflect.Descriptor instead.
 func (*Jobs) Descriptor() ([]byte, []int) {
-	return file_api_job_proto_rawDescGZIP(), []int{1}
+	return file_api_job_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Jobs) GetJobs() []*Job {
@@ -272,7 +496,7 @@ type ListJobsRequest struct {
 
 func (x *ListJobsRequest) Reset() {
 	*x = ListJobsRequest{}
-	mi := &file_api_job_proto_msgTypes[2]
+	mi := &file_api_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +508,7 @@ func (x *ListJobsRequest) String() string {
 func (*ListJobsRequest) ProtoMessage() {}
 
 func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_job_proto_msgTypes[2]
+	mi := &file_api_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +521,7 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_job_proto_rawDescGZIP(), []int{2}
+	return file_api_job_proto_rawDescGZIP(), []int{5}
 }
 
 // SetJobRequest changes the fields that it has. The job need not have started.
@@ -314,7 +538,7 @@ type SetJobRequest struct {
 
 func (x *SetJobRequest) Reset() {
 	*x = SetJobRequest{}
-	mi := &file_api_job_proto_msgTypes[3]
+	mi := &file_api_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +550,7 @@ func (x *SetJobRequest) String() string {
 func (*SetJobRequest) ProtoMessage() {}
 
 func (x *SetJobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_job_proto_msgTypes[3]
+	mi := &file_api_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +563,7 @@ func (x *SetJobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetJobRequest.ProtoReflect.Descriptor instead.
 func (*SetJobRequest) Descriptor() ([]byte, []int) {
-	return file_api_job_proto_rawDescGZIP(), []int{3}
+	return file_api_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetJobRequest) GetJobId() string {
@@ -382,7 +606,7 @@ type SetJobResponse struct {
 
 func (x *SetJobResponse) Reset() {
 	*x = SetJobResponse{}
-	mi := &file_api_job_proto_msgTypes[4]
+	mi := &file_api_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +618,7 @@ func (x *SetJobResponse) String() string {
 func (*SetJobResponse) ProtoMessage() {}
 
 func (x *SetJobResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_job_proto_msgTypes[4]
+	mi := &file_api_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +631,7 @@ func (x *SetJobResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetJobResponse.ProtoReflect.Descriptor instead.
 func (*SetJobResponse) Descriptor() ([]byte, []int) {
-	return file_api_job_proto_rawDescGZIP(), []int{4}
+	return file_api_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetJobResponse) GetJob() *Job {
@@ -429,7 +653,7 @@ var File_api_job_proto protoreflect.FileDescriptor
 const file_api_job_proto_rawDesc = "" +
 	"\n" +
 	"\rapi/job.proto\x12\n" +
-	"sidelog.v1\"\xc1\x03\n" +
+	"sidelog.v1\"\xbc\x04\n" +
 	"\x03Job\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.sidelog.v1.JobStateR\x05state\x12\x16\n" +
@@ -443,7 +667,24 @@ const file_api_job_proto_rawDesc = "" +
 	"\x11uploads_in_flight\x18\t \x01(\x04R\x0fuploadsInFlight\x12+\n" +
 	"\x12start_time_unix_ms\x18\n" +
 	" \x01(\x03R\x0fstartTimeUnixMs\x121\n" +
-	"\x15last_activity_unix_ms\x18\v \x01(\x03R\x12lastActivityUnixMs\"N\n" +
+	"\x15last_activity_unix_ms\x18\v \x01(\x03R\x12lastActivityUnixMs\x12)\n" +
+	"\x04runs\x18\f \x03(\v2\x15.sidelog.v1.ImportRunR\x04runs\x125\n" +
+	"\x14remaining_file_count\x18\r \x01(\x04H\x00R\x12remainingFileCount\x88\x01\x01B\x17\n" +
+	"\x15_remaining_file_count\"\xdc\x01\n" +
+	"\tImportRun\x12\x15\n" +
+	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12*\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x14.sidelog.v1.JobStateR\x05state\x120\n" +
+	"\x14remaining_file_count\x18\x03 \x01(\x04R\x12remainingFileCount\x12+\n" +
+	"\x12start_time_unix_ms\x18\x04 \x01(\x03R\x0fstartTimeUnixMs\x12-\n" +
+	"\x13report_time_unix_ms\x18\x05 \x01(\x03R\x10reportTimeUnixMs\"\xc2\x01\n" +
+	"\x13ReportImportRequest\x12\x15\n" +
+	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x15\n" +
+	"\x06run_id\x18\x02 \x01(\x06R\x05runId\x12*\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x14.sidelog.v1.JobStateR\x05state\x120\n" +
+	"\x14remaining_file_count\x18\x04 \x01(\x04R\x12remainingFileCount\x12\x1f\n" +
+	"\vduration_ms\x18\x05 \x01(\x04R\n" +
+	"durationMs\"\x16\n" +
+	"\x14ReportImportResponse\"N\n" +
 	"\x04Jobs\x12#\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x0f.sidelog.v1.JobR\x04jobs\x12!\n" +
 	"\fsilent_nodes\x18\x02 \x03(\tR\vsilentNodes\"\x11\n" +
@@ -458,12 +699,15 @@ const file_api_job_proto_rawDesc = "" +
 	"\x15_max_bytes_per_second\"V\n" +
 	"\x0eSetJobResponse\x12!\n" +
 	"\x03job\x18\x01 \x01(\v2\x0f.sidelog.v1.JobR\x03job\x12!\n" +
-	"\fsilent_nodes\x18\x02 \x03(\tR\vsilentNodes*d\n" +
+	"\fsilent_nodes\x18\x02 \x03(\tR\vsilentNodes*\xad\x01\n" +
 	"\bJobState\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x00\x12\x14\n" +
 	"\x10JOB_STATE_PAUSED\x10\x01\x12\x17\n" +
 	"\x13JOB_STATE_CANCELLED\x10\x02\x12\x12\n" +
-	"\x0eJOB_STATE_IDLE\x10\x03B Z\x1egithub.com/milvale/sidelog/apib\x06proto3"
+	"\x0eJOB_STATE_IDLE\x10\x03\x12\x16\n" +
+	"\x12JOB_STATE_FINISHED\x10\x04\x12\x14\n" +
+	"\x10JOB_STATE_FAILED\x10\x05\x12\x19\n" +
+	"\x15JOB_STATE_INTERRUPTED\x10\x06B Z\x1egithub.com/milvale/sidelog/apib\x06proto3"
 
 var (
 	file_api_job_proto_rawDescOnce sync.Once
@@ -478,25 +722,31 @@ func file_api_job_proto_rawDescGZIP() []byte {
 }
 
 var file_api_job_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_job_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_job_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_job_proto_goTypes = []any{
-	(JobState)(0),           // 0: sidelog.v1.JobState
-	(*Job)(nil),             // 1: sidelog.v1.Job
-	(*Jobs)(nil),            // 2: sidelog.v1.Jobs
-	(*ListJobsRequest)(nil), // 3: sidelog.v1.ListJobsRequest
-	(*SetJobRequest)(nil),   // 4: sidelog.v1.SetJobRequest
-	(*SetJobResponse)(nil),  // 5: sidelog.v1.SetJobResponse
+	(JobState)(0),                // 0: sidelog.v1.JobState
+	(*Job)(nil),                  // 1: sidelog.v1.Job
+	(*ImportRun)(nil),            // 2: sidelog.v1.ImportRun
+	(*ReportImportRequest)(nil),  // 3: sidelog.v1.ReportImportRequest
+	(*ReportImportResponse)(nil), // 4: sidelog.v1.ReportImportResponse
+	(*Jobs)(nil),                 // 5: sidelog.v1.Jobs
+	(*ListJobsRequest)(nil),      // 6: sidelog.v1.ListJobsRequest
+	(*SetJobRequest)(nil),        // 7: sidelog.v1.SetJobRequest
+	(*SetJobResponse)(nil),       // 8: sidelog.v1.SetJobResponse
 }
 var file_api_job_proto_depIdxs = []int32{
 	0, // 0: sidelog.v1.Job.state:type_name -> sidelog.v1.JobState
-	1, // 1: sidelog.v1.Jobs.jobs:type_name -> sidelog.v1.Job
-	0, // 2: sidelog.v1.SetJobRequest.state:type_name -> sidelog.v1.JobState
-	1, // 3: sidelog.v1.SetJobResponse.job:type_name -> sidelog.v1.Job
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 1: sidelog.v1.Job.runs:type_name -> sidelog.v1.ImportRun
+	0, // 2: sidelog.v1.ImportRun.state:type_name -> sidelog.v1.JobState
+	0, // 3: sidelog.v1.ReportImportRequest.state:type_name -> sidelog.v1.JobState
+	1, // 4: sidelog.v1.Jobs.jobs:type_name -> sidelog.v1.Job
+	0, // 5: sidelog.v1.SetJobRequest.state:type_name -> sidelog.v1.JobState
+	1, // 6: sidelog.v1.SetJobResponse.job:type_name -> sidelog.v1.Job
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_job_proto_init() }
@@ -504,14 +754,15 @@ func file_api_job_proto_init() {
 	if File_api_job_proto != nil {
 		return
 	}
-	file_api_job_proto_msgTypes[3].OneofWrappers = []any{}
+	file_api_job_proto_msgTypes[0].OneofWrappers = []any{}
+	file_api_job_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_job_proto_rawDesc), len(file_api_job_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,8 +58,10 @@ type Overview struct {
 	OmitsGroups bool `protobuf:"varint,23,opt,name=omits_groups,json=omitsGroups,proto3" json:"omits_groups,omitempty"`
 	// The group counts of ClusterStatus may omit groups without a reachable replica, because no meta leader has answered.
 	OmitsGroupCounts bool `protobuf:"varint,24,opt,name=omits_group_counts,json=omitsGroupCounts,proto3" json:"omits_group_counts,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The latest import jobs, without their runs. Only a caller that may read every group sees them.
+	Jobs          []*Job `protobuf:"bytes,40,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Overview) Reset() {
@@ -225,6 +227,13 @@ func (x *Overview) GetOmitsGroupCounts() bool {
 	return false
 }
 
+func (x *Overview) GetJobs() []*Job {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 // Finding is one condition that needs attention. Its texts name no group.
 type Finding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -311,9 +320,9 @@ type Traffic struct {
 	// Committed records, imported ones included, counted once per group.
 	RecordsPerSecond float64 `protobuf:"fixed64,1,opt,name=records_per_second,json=recordsPerSecond,proto3" json:"records_per_second,omitempty"`
 	BytesPerSecond   float64 `protobuf:"fixed64,2,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	// Records that were saved through an upload.
+	// The sum of Job.bytes_per_second.
 	ImportBytesPerSecond float64 `protobuf:"fixed64,3,opt,name=import_bytes_per_second,json=importBytesPerSecond,proto3" json:"import_bytes_per_second,omitempty"`
-	// Since the start of each node.
+	// The uploads, imported files and records with a job ID that were saved since the start of each node.
 	ImportedBytes       uint64 `protobuf:"varint,4,opt,name=imported_bytes,json=importedBytes,proto3" json:"imported_bytes,omitempty"`
 	ImportedRecordCount uint64 `protobuf:"varint,5,opt,name=imported_record_count,json=importedRecordCount,proto3" json:"imported_record_count,omitempty"`
 	// Failed requests to append or upload, without redirects to a leader. Each retry of a client counts.
@@ -1100,7 +1109,7 @@ var File_api_overview_proto protoreflect.FileDescriptor
 const file_api_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x12api/overview.proto\x12\n" +
-	"sidelog.v1\"\xbb\a\n" +
+	"sidelog.v1\x1a\rapi/job.proto\"\xe0\a\n" +
 	"\bOverview\x12\x18\n" +
 	"\averdict\x18\x01 \x01(\tR\averdict\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -1122,7 +1131,8 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x1aretention_suspended_groups\x18\x15 \x03(\tR\x18retentionSuspendedGroups\x12,\n" +
 	"\x12omitted_node_count\x18\x16 \x01(\x04R\x10omittedNodeCount\x12!\n" +
 	"\fomits_groups\x18\x17 \x01(\bR\vomitsGroups\x12,\n" +
-	"\x12omits_group_counts\x18\x18 \x01(\bR\x10omitsGroupCounts\"\x88\x01\n" +
+	"\x12omits_group_counts\x18\x18 \x01(\bR\x10omitsGroupCounts\x12#\n" +
+	"\x04jobs\x18( \x03(\v2\x0f.sidelog.v1.JobR\x04jobs\"\x88\x01\n" +
 	"\aFinding\x12\x1a\n" +
 	"\bseverity\x18\x01 \x01(\tR\bseverity\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
@@ -1228,6 +1238,7 @@ var file_api_overview_proto_goTypes = []any{
 	(*ConsumerLag)(nil),     // 8: sidelog.v1.ConsumerLag
 	(*CursorLag)(nil),       // 9: sidelog.v1.CursorLag
 	(*GroupOverview)(nil),   // 10: sidelog.v1.GroupOverview
+	(*Job)(nil),             // 11: sidelog.v1.Job
 }
 var file_api_overview_proto_depIdxs = []int32{
 	1,  // 0: sidelog.v1.Overview.findings:type_name -> sidelog.v1.Finding
@@ -1238,17 +1249,18 @@ var file_api_overview_proto_depIdxs = []int32{
 	7,  // 5: sidelog.v1.Overview.lagging_replicas:type_name -> sidelog.v1.ReplicaOverview
 	7,  // 6: sidelog.v1.Overview.damaged_replicas:type_name -> sidelog.v1.ReplicaOverview
 	8,  // 7: sidelog.v1.Overview.consumers:type_name -> sidelog.v1.ConsumerLag
-	3,  // 8: sidelog.v1.Traffic.failed_writes:type_name -> sidelog.v1.FailureCount
-	4,  // 9: sidelog.v1.Traffic.latencies:type_name -> sidelog.v1.Latency
-	9,  // 10: sidelog.v1.ConsumerLag.cursors:type_name -> sidelog.v1.CursorLag
-	5,  // 11: sidelog.v1.GroupOverview.load:type_name -> sidelog.v1.GroupLoad
-	7,  // 12: sidelog.v1.GroupOverview.replicas:type_name -> sidelog.v1.ReplicaOverview
-	9,  // 13: sidelog.v1.GroupOverview.cursors:type_name -> sidelog.v1.CursorLag
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 8: sidelog.v1.Overview.jobs:type_name -> sidelog.v1.Job
+	3,  // 9: sidelog.v1.Traffic.failed_writes:type_name -> sidelog.v1.FailureCount
+	4,  // 10: sidelog.v1.Traffic.latencies:type_name -> sidelog.v1.Latency
+	9,  // 11: sidelog.v1.ConsumerLag.cursors:type_name -> sidelog.v1.CursorLag
+	5,  // 12: sidelog.v1.GroupOverview.load:type_name -> sidelog.v1.GroupLoad
+	7,  // 13: sidelog.v1.GroupOverview.replicas:type_name -> sidelog.v1.ReplicaOverview
+	9,  // 14: sidelog.v1.GroupOverview.cursors:type_name -> sidelog.v1.CursorLag
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_overview_proto_init() }
@@ -1256,6 +1268,7 @@ func file_api_overview_proto_init() {
 	if File_api_overview_proto != nil {
 		return
 	}
+	file_api_job_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

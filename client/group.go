@@ -25,8 +25,8 @@ type Group struct {
 	uploadProducers producerPool
 	// bulkPipeline is that of blocking bulk calls, which they use once isConcurrent is set.
 	bulkPipeline atomic.Pointer[pipeline]
-	isConcurrent    atomic.Bool
-	bulkUsage       usage
+	isConcurrent atomic.Bool
+	bulkUsage    usage
 
 	route atomic.Pointer[route]
 	// replicaCount is that of the route by which the name was last opened.

@@ -237,6 +237,7 @@ func (f *plannedFile) reportDone() {
 	switch err := f.result.Err; {
 	case err == nil:
 		f.reportStart()
+		f.plan.savedFileCount.Add(1)
 	case f.isUnknown || hasUnknownOutcome(err):
 		f.result.Err = withOutcome(err, f.isUnknown)
 	}

@@ -60,6 +60,9 @@ func runImport(ctx context.Context, plan *ImportPlan, isDryRun bool) {
 		ImportPlan: plan, callerContext: ctx, events: make(chan func(), maxGroupChecks), unfinishedCount: len(plan.groups),
 		isHeld: plan.options.FailedCheckScope == BlockImport && !isDryRun,
 	}
+	if !isDryRun && plan.options.JobID != "" {
+		defer plan.startReports()()
+	}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	defer s.cancel(nil)
 	defer context.AfterFunc(plan.client.lifetime, func() { s.cancel(ErrClosed) })()

@@ -127,6 +127,10 @@ func printJob(ctx context.Context, s *session, args []string) error {
 	for column, cell := range table.Rows[0] {
 		rows = append(rows, []any{strings.ToLower(table.Columns[column]), cell})
 	}
+	for _, run := range jobs.Jobs[index].Runs {
+		rows = append(rows, []any{"run", fmt.Sprintf("%s with %d files left; from %s to %s",
+			run.State.Label(), run.RemainingFileCount, overview.FormatTime(run.StartTimeUnixMs), overview.FormatTime(run.ReportTimeUnixMs))})
+	}
 	result := convertMessage(jobs.Jobs[index])
 	result["silent_nodes"] = append([]string{}, jobs.SilentNodes...)
 	return s.printTable(result, rows)

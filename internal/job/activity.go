@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -70,19 +71,20 @@ func (t *Table) recordSave(j *job, fileCount, sizeBytes, arrivedBytes uint64) {
 
 func (t *Table) getOrAddJob(jobID string) *job {
 	if j := t.jobs[jobID]; j != nil {
+		j.useTime = time.Now()
 		return j
 	}
 	var oldest *job
 	for _, j := range t.jobs {
 		isInUse := j.proposalCount+len(j.transfers)+len(j.waiters) > 0 || j.cancelReservation != nil
-		if len(t.jobs) >= maxJobCount && !isInUse && (oldest == nil || j.lastTime.Before(oldest.lastTime)) {
+		if len(t.jobs) >= maxJobCount && !isInUse && (oldest == nil || j.useTime.Before(oldest.useTime)) {
 			oldest = j
 		}
 	}
 	if oldest != nil {
 		delete(t.jobs, oldest.id)
 	}
-	t.jobs[jobID] = &job{id: jobID, transfers: map[*Transfer]struct{}{}}
+	t.jobs[jobID] = &job{id: jobID, useTime: time.Now(), transfers: map[*Transfer]struct{}{}}
 	return t.jobs[jobID]
 }
 
@@ -98,19 +100,22 @@ func (t *Table) ListActivity(now time.Time) (parts []*api.Job) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id, j := range t.jobs {
-		part := &api.Job{JobId: id, SavedFileCount: j.savedFileCount, SavedBytes: j.savedBytes, UploadsInFlight: uint64(len(j.transfers))}
+		// The ID in an earlier release's import key can hold any bytes.
+		part := &api.Job{
+			JobId: strings.ToValidUTF8(id, "?"), SavedFileCount: j.savedFileCount, SavedBytes: j.savedBytes, UploadsInFlight: uint64(len(j.transfers)), Runs: slices.Clone(j.runs),
+		}
 		if !j.lastTime.IsZero() {
 			part.StartTimeUnixMs, part.LastActivityUnixMs = j.startTime.UnixMilli(), j.lastTime.UnixMilli()
 			part.BytesPerSecond = j.computeRate(getRateSeconds(t.settingsByID[id]), now)
 		}
-		if !j.lastTime.IsZero() || part.UploadsInFlight > 0 {
+		if part.HasActivity() {
 			parts = append(parts, part)
 		}
 	}
 	return parts
 }
 
-// TakeUnsavedActivity returns ListActivity if a record was saved since the previous call, and otherwise nil.
+// TakeUnsavedActivity returns ListActivity if a record was saved or a run has reported since the previous call, and otherwise nil.
 func (t *Table) TakeUnsavedActivity() []*api.Job {
 	t.mutex.Lock()
 	hasChanged := t.hasUnsavedActivity
@@ -126,11 +131,10 @@ func (t *Table) LoadActivity(parts []*api.Job) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, part := range parts {
+		j := t.getOrAddJob(part.JobId)
+		j.savedFileCount, j.savedBytes, j.runs, j.useTime = part.SavedFileCount, part.SavedBytes, part.Runs, time.UnixMilli(part.GetLastEventUnixMs())
 		if part.LastActivityUnixMs != 0 {
-			t.getOrAddJob(part.JobId).activity = activity{
-				savedFileCount: part.SavedFileCount, savedBytes: part.SavedBytes,
-				startTime: time.UnixMilli(part.StartTimeUnixMs), lastTime: time.UnixMilli(part.LastActivityUnixMs),
-			}
+			j.startTime, j.lastTime = time.UnixMilli(part.StartTimeUnixMs), time.UnixMilli(part.LastActivityUnixMs)
 		}
 	}
 }
@@ -150,6 +154,7 @@ func Merge(settings *pb.JobSettings, parts []*api.Job, now time.Time) []*api.Job
 		total.SavedBytes += part.SavedBytes
 		total.BytesPerSecond += part.BytesPerSecond
 		total.UploadsInFlight += part.UploadsInFlight
+		total.Runs = append(total.Runs, part.CloneVT().Runs...)
 		total.LastActivityUnixMs = max(total.LastActivityUnixMs, part.LastActivityUnixMs)
 		if part.BytesPerSecond > 0 {
 			total.StartTimeUnixMs = min(cmp.Or(total.StartTimeUnixMs, part.StartTimeUnixMs), part.StartTimeUnixMs)
@@ -159,11 +164,9 @@ func Merge(settings *pb.JobSettings, parts []*api.Job, now time.Time) []*api.Job
 		// A job that is younger than the period has had less time for its bytes.
 		period := float64(getRateSeconds(total))
 		total.BytesPerSecond *= period / min(period, max(now.Sub(time.UnixMilli(total.StartTimeUnixMs)).Seconds(), 1))
-		if total.State == api.JobState_JOB_STATE_RUNNING && total.UploadsInFlight == 0 && now.Sub(time.UnixMilli(total.LastActivityUnixMs)) > idleTime {
-			total.State = api.JobState_JOB_STATE_IDLE
-		}
+		judgeRuns(total, now)
 	}
 	return slices.SortedFunc(maps.Values(byID), func(a, b *api.Job) int {
-		return cmp.Or(cmp.Compare(max(b.LastActivityUnixMs, b.ChangeTimeUnixMs), max(a.LastActivityUnixMs, a.ChangeTimeUnixMs)), cmp.Compare(a.JobId, b.JobId))
+		return cmp.Or(cmp.Compare(b.GetLastEventUnixMs(), a.GetLastEventUnixMs()), cmp.Compare(a.JobId, b.JobId))
 	})
 }

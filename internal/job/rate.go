@@ -67,7 +67,9 @@ type waiter struct {
 func (t *Table) getRate(jobID string) uint64 { return t.settingsByID[jobID].GetMaxBytesPerSecond() }
 
 func (t *Table) newRateError(jobID string) *api.Error {
-	return api.Refusedf(api.Code_CODE_OVERLOADED, "job %.140q is at its limit of %d bytes per second", jobID, t.getRate(jobID))
+	refusal := api.Refusedf(api.Code_CODE_OVERLOADED, "job %.140q is at its limit of %d bytes per second", jobID, t.getRate(jobID))
+	refusal.JobRateLimited = true
+	return refusal
 }
 
 // WaitForRate returns once the job has paid for sizeBytes. Its error is an *api.Error.

@@ -38,6 +38,10 @@ type job struct {
 	id string
 	activity
 	balance
+	// runs is in the order of the reports. Its elements are never modified.
+	runs []*api.ImportRun
+	// useTime is that of the last request.
+	useTime       time.Time
 	proposalCount int
 	transfers     map[*Transfer]struct{}
 }
@@ -176,6 +180,7 @@ func (t *Table) StartTransfer(ctx context.Context, jobID string) (context.Contex
 		transfer.cancel(refusal)
 	}
 	transfer.job.transfers[transfer] = struct{}{}
+	transfer.job.recordArrival(0, time.Now()) // The wait for the rate belongs to the period in which the bytes arrive.
 	return ctx, transfer
 }
 

@@ -204,3 +204,45 @@ func TestTablesAreBounded(t *testing.T) {
 		require.Equal(t, "1", settings.Jobs[0].JobId)
 	})
 }
+
+func TestStateTellsAKilledImporterFromAFinishedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		report := func(nodeIndex int, runID uint64, state api.JobState, duration time.Duration, remainingCount uint64) {
+			time.Sleep(time.Second)
+			c.tables[nodeIndex].RecordRun(&api.ReportImportRequest{
+				JobId: "job", RunId: runID, State: state, DurationMs: uint64(duration.Milliseconds()), RemainingFileCount: remainingCount,
+			}, time.Now())
+		}
+		requireJob := func(expected api.JobState, remainingCount uint64) {
+			t.Helper()
+			job := c.mergeJobs()[0]
+			require.Equal(t, []any{expected, remainingCount}, []any{job.State, *job.RemainingFileCount})
+		}
+		// Of two shards, one is killed, and one finishes after it has changed its node.
+		report(0, 1, api.JobState_JOB_STATE_RUNNING, time.Minute, 10)
+		report(0, 2, api.JobState_JOB_STATE_RUNNING, time.Minute, 5)
+		requireJob(api.JobState_JOB_STATE_RUNNING, 15)
+		report(1, 2, api.JobState_JOB_STATE_FINISHED, time.Minute, 0)
+		report(1, 2, api.JobState_JOB_STATE_RUNNING, time.Minute, 1)
+		time.Sleep(runTimeout)
+		requireJob(api.JobState_JOB_STATE_INTERRUPTED, 10)
+
+		report(1, 3, api.JobState_JOB_STATE_FAILED, 0, 4)
+		requireJob(api.JobState_JOB_STATE_FAILED, 4)
+		report(0, 4, api.JobState_JOB_STATE_FINISHED, 0, 0)
+		for index, table := range c.tables {
+			c.tables[index] = NewTable(func() {})
+			c.tables[index].LoadActivity(table.TakeUnsavedActivity())
+		}
+		requireJob(api.JobState_JOB_STATE_FINISHED, 0)
+
+		// An importer that sends no reports may have more files.
+		time.Sleep(time.Minute)
+		proposal, _ := c.tables[0].Admit("job", 1, true)
+		proposal.Finish(1)
+		requireJob(api.JobState_JOB_STATE_RUNNING, 0)
+		time.Sleep(idleTime)
+		requireJob(api.JobState_JOB_STATE_IDLE, 0)
+	})
+}

@@ -132,6 +132,18 @@ func (s *Service) ListJobs(ctx context.Context, _ *api.ListJobsRequest) (*api.Jo
 	return result, nil
 }
 
+// ReportImport keeps an importer's report on this node.
+func (s *Service) ReportImport(_ context.Context, request *api.ReportImportRequest) (*api.ReportImportResponse, error) {
+	if state := request.State; state != api.JobState_JOB_STATE_RUNNING && state != api.JobState_JOB_STATE_FINISHED && state != api.JobState_JOB_STATE_FAILED {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "invalid run state %s: expected running, finished or failed", state.Label())
+	}
+	if err := api.ValidateJobID(request.JobId); err != nil {
+		return nil, err
+	}
+	s.node.GetJobs().RecordRun(request, time.Now())
+	return &api.ReportImportResponse{}, nil
+}
+
 func (s *Service) mergeJobs(responses map[uint64]*metapb.SurveyResponse) []*api.Job {
 	var parts []*api.Job
 	for _, response := range responses {

@@ -181,6 +181,7 @@ func (s *Service) surveyStores(ctx context.Context, addresses map[uint64]string)
 		parts = append(parts, response.Overview)
 	}
 	result.merged = overview.Merge(parts)
+	overview.SetJobs(result.merged, s.mergeJobs(result.responses))
 	return result
 }
 
@@ -200,7 +201,9 @@ func (p *peerServer) Survey(ctx context.Context, request *metapb.SurveyRequest) 
 	if keyBytes, err := s.node.EstimateKeyBytes(); err == nil {
 		response.Status.KeyBytes = &keyBytes
 	}
-	response.Overview, err = s.overview.surveyor.Survey(ctx, time.Now())
+	if response.Overview, err = s.overview.surveyor.Survey(ctx, time.Now()); err == nil {
+		response.Overview.Traffic.ImportedRecordCount, response.Overview.Traffic.ImportedBytes = s.node.GetJobs().CountSaved()
+	}
 	return response, err
 }
 

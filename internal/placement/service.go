@@ -58,7 +58,7 @@ type Config struct {
 	// DeadAfter is how long a node may be silent before its replicas are
 	// rebuilt elsewhere. The value on the meta leader applies.
 	DeadAfter time.Duration
-	// CountRequests, if set, returns the imports, failed writes and latencies since the process started.
+	// CountRequests, if set, returns the failed writes and latencies since the process started.
 	CountRequests func() *api.Traffic
 	Memory        memory.Budget
 	// Stopping, if set, is closed to end the watches.

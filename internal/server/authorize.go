@@ -57,8 +57,9 @@ var rules = map[string]rule{
 	api.Cluster_SetMaintenance_FullMethodName:      requireOnCluster(security.RoleAdmin),
 	api.Cluster_CheckSafeToStop_FullMethodName:     requireOnCluster(security.RoleAdmin),
 
-	api.Cluster_ListJobs_FullMethodName: requireOnCluster(security.RoleRead),
-	api.Cluster_SetJob_FullMethodName:   requireOnCluster(security.RoleAdmin),
+	api.Cluster_ListJobs_FullMethodName:     requireOnCluster(security.RoleRead),
+	api.Cluster_ReportImport_FullMethodName: requireAnywhere(security.RoleWrite),
+	api.Cluster_SetJob_FullMethodName:       requireOnCluster(security.RoleAdmin),
 
 	api.Cluster_RevokeCertificate_FullMethodName:       requireOnCluster(security.RoleAdmin),
 	api.Cluster_ListRevokedCertificates_FullMethodName: authorizeRevocationList,

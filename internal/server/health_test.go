@@ -3,8 +3,10 @@ package server
 import (
 	"bytes"
 	"net/http"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
@@ -47,8 +49,14 @@ func TestOverviewRespectsRoles(t *testing.T) {
 		leader, _ := c.createGroup(c.addresses[0], name)
 		c.appendRecord(leader, name, []byte("x"))
 	}
+	c.send("POST", c.addresses[0], "/v1/groups/secret/records", strings.NewReader("x"), jobIDHeader, "secret-job").requireStatus(http.StatusOK)
 	reader := newTLSCaller(t, directory, "reader")
 	for _, address := range c.addresses {
+		waitUntil(t, func(check *assert.CollectT) {
+			require.Contains(check, string(c.send("GET", address, "/metrics", nil).body), "secret-job")
+		})
+		require.NotContains(t, string(reader.send("GET", address, "/metrics", nil).requireStatus(http.StatusOK).body), "secret")
+		reader.send("GET", address, "/?group=team.cret", nil).requireStatus(http.StatusNotFound)
 		cluster := api.NewClusterClient(reader.dial(address))
 		status, err := cluster.GetOverview(t.Context(), &api.GetOverviewRequest{MaxAgeMs: 60_000})
 		require.NoError(t, err)
@@ -58,6 +66,8 @@ func TestOverviewRespectsRoles(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, status.String(), "secret", "the redaction must not change the cached overview")
 
+		_, err = cluster.ListJobs(t.Context(), &api.ListJobsRequest{})
+		requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
 		_, err = cluster.GetGroupOverview(t.Context(), &api.GetGroupOverviewRequest{Group: "secret"})
 		requireCode(t, api.Code_CODE_PERMISSION_DENIED, err)
 		reader.send("GET", address, "/?group=secret", nil).requireRefusal(http.StatusForbidden, "permission_denied")

@@ -36,7 +36,6 @@ type httpAppend struct {
 	// prefix is the buffered start of the body, or all of it if isBuffered.
 	prefix     []byte
 	isBuffered bool
-	readBytes  uint64
 	// returned is the whole record, if this node has staged it and has then lost the leadership.
 	returned io.ReadCloser
 	// idleError is set once a read has timed out.
@@ -149,7 +148,6 @@ func (a *httpAppend) Read(buffer []byte) (int, error) {
 		getSession(a.request.Context()).flow.MarkReceiving()
 	}
 	count, err := a.request.Body.Read(buffer)
-	a.readBytes += uint64(count)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		a.idleError.Store(api.Refusedf(api.Code_CODE_TIMEOUT, "the client left the request body idle for %s", transferIdleTimeout))
 		return count, a.idleError.Load()
@@ -217,7 +215,7 @@ func (a *httpAppend) appendRecord(remainder io.Reader) (*api.AppendResponse, err
 			err = cmp.Or(a.idleError.Load(), api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "request body was cut off: the client closed the connection"))
 		}
 		if err == nil {
-			a.server.metrics.observeUpload(response, a.readBytes, time.Since(startTime))
+			a.server.metrics.observeUpload(response, time.Since(startTime))
 		}
 		return response, err
 	}

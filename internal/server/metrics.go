@@ -9,12 +9,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/security"
 )
 
 // metrics holds a node's Prometheus metrics. No label names a group, so the
 // number of series is the same at 20 groups and at 20,000.
 type metrics struct {
-	registry *prometheus.Registry
+	// jobRegistry holds the series that name jobs.
+	registry, jobRegistry *prometheus.Registry
 
 	requestMetrics
 
@@ -29,6 +31,7 @@ func newMetrics(s *server) *metrics {
 	factory := promauto.With(registry)
 	m := &metrics{
 		registry:       registry,
+		jobRegistry:    prometheus.NewRegistry(),
 		requestMetrics: newRequestMetrics(factory),
 		errors: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "sidelog_request_errors_total", Help: "Failed requests by error code.",
@@ -40,6 +43,7 @@ func newMetrics(s *server) *metrics {
 			Name: "sidelog_rejected_connections_total", Help: "Connections closed before their first request.",
 		}),
 	}
+	m.jobRegistry.MustRegister(jobCollector{s})
 	for _, pool := range s.clientMemory.ledger.ListPools() {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "sidelog_memory_used_bytes", Help: "Memory that clients hold, by pool.", ConstLabels: prometheus.Labels{"pool": pool.Name},
@@ -57,7 +61,15 @@ func newMetrics(s *server) *metrics {
 }
 
 func (m *metrics) newHandler() http.Handler {
-	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+	withoutJobs := promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+	withJobs := promhttp.HandlerFor(prometheus.Gatherers{m.registry, m.jobRegistry}, promhttp.HandlerOpts{})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if getSession(r.Context()).identity.Authorize(security.RoleRead, "") == nil {
+			withJobs.ServeHTTP(w, r)
+		} else {
+			withoutJobs.ServeHTTP(w, r)
+		}
+	})
 }
 
 // countError counts err, if any, and returns it.

@@ -85,6 +85,9 @@ func collectNodeStatus(w sampleWriter, current *instance) {
 	}
 	w.writeCounter("elections_total", "Elections won, leadership transfers included.", status.ElectionCount)
 	w.writeCounter("leader_transfers_total", "Elections won through a leadership transfer.", status.TransferCount)
+	importedCount, importedBytes := current.node.GetJobs().CountSaved()
+	w.writeCounter("imported_records_total", "Saved uploads, imported files and records with a job ID.", importedCount)
+	w.writeCounter("imported_bytes_total", "Bytes of those records.", importedBytes)
 	w.writeCounter("payload_written_bytes_total", "Payload bytes synced to side files.", status.PayloadWrittenBytes)
 	w.writeCounter("disk_written_bytes_total", "Bytes sent to the block layer.", status.DiskWrittenBytes)
 	levels := []string{api.SpaceLargeImportsRefused}

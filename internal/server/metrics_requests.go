@@ -16,7 +16,6 @@ import (
 // requestMetrics holds the metrics that the overview shows too, so it needs no second measurement on the hot path.
 type requestMetrics struct {
 	appendLatency, uploadLatency, readLatency, commandLatency latency
-	importedBytes, importedRecords                            prometheus.Counter
 	failedWrites                                              map[api.Code]prometheus.Counter
 }
 
@@ -35,9 +34,7 @@ func newRequestMetrics(factory promauto.Factory) requestMetrics {
 	}
 	m := requestMetrics{
 		appendLatency: newLatency("append"), uploadLatency: newLatency("upload"), readLatency: newLatency("read"), commandLatency: newLatency("command"),
-		importedBytes:   factory.NewCounter(prometheus.CounterOpts{Name: "sidelog_imported_bytes_total", Help: "Bytes of the records that were saved through an upload."}),
-		importedRecords: factory.NewCounter(prometheus.CounterOpts{Name: "sidelog_imported_records_total", Help: "Records that were saved through an upload."}),
-		failedWrites:    map[api.Code]prometheus.Counter{},
+		failedWrites: map[api.Code]prometheus.Counter{},
 	}
 	failures := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "sidelog_failed_writes_total", Help: "Clients' failed requests to this node to append or upload, by error code, without redirects.",
@@ -59,11 +56,9 @@ func (l latency) observeSuccess(startTime time.Time, err *error) {
 	}
 }
 
-func (m *requestMetrics) observeUpload(response *api.AppendResponse, sizeBytes uint64, duration time.Duration) {
+func (m *requestMetrics) observeUpload(response *api.AppendResponse, duration time.Duration) {
 	if !response.Duplicate {
 		m.uploadLatency.histogram.Observe(duration.Seconds())
-		m.importedBytes.Add(float64(sizeBytes))
-		m.importedRecords.Inc()
 	}
 }
 
@@ -78,7 +73,8 @@ func (m *requestMetrics) countFailedRequest(err error, origins []string) {
 // countWriteFailure counts err, unless it is nil, is what an operator has asked for, or only sends the client to another node.
 func (m *requestMetrics) countWriteFailure(err error) {
 	switch failure := api.AsError(err); {
-	case failure == nil, failure.Code == api.Code_CODE_REPLICA_NOT_FOUND, failure.Code == api.Code_CODE_JOB_PAUSED, failure.Code == api.Code_CODE_JOB_CANCELLED:
+	case failure == nil, failure.Code == api.Code_CODE_REPLICA_NOT_FOUND:
+	case failure.Code == api.Code_CODE_JOB_PAUSED, failure.Code == api.Code_CODE_JOB_CANCELLED, failure.JobRateLimited:
 	case failure.Code == api.Code_CODE_NOT_LEADER && failure.LeaderAddress != "":
 	case m.failedWrites[failure.Code] != nil:
 		m.failedWrites[failure.Code].Inc()
@@ -87,10 +83,9 @@ func (m *requestMetrics) countWriteFailure(err error) {
 
 // countRequests returns the totals since the process started.
 func (m *requestMetrics) countRequests() *api.Traffic {
-	readCounter := func(counter prometheus.Counter) uint64 { return uint64(readMetric(counter).GetCounter().GetValue()) }
-	totals := &api.Traffic{ImportedBytes: readCounter(m.importedBytes), ImportedRecordCount: readCounter(m.importedRecords)}
+	totals := &api.Traffic{}
 	for _, code := range slices.Sorted(maps.Keys(m.failedWrites)) {
-		if count := readCounter(m.failedWrites[code]); count > 0 {
+		if count := uint64(readMetric(m.failedWrites[code]).GetCounter().GetValue()); count > 0 {
 			totals.FailedWrites = append(totals.FailedWrites, &api.FailureCount{Code: code.Label(), Count: count})
 		}
 	}

@@ -124,7 +124,7 @@ func TestNodeIsHealthyButNotReadyDuringRecovery(t *testing.T) {
 	require.Contains(t, string(c.send("GET", config.Advertise, "/metrics", nil).body), "sidelog_ready 0")
 	page := c.send("GET", config.Advertise, "/", nil).requireStatus(http.StatusServiceUnavailable)
 	require.Regexp(t, `(?s)^<!doctype html>.*is recovering`, string(page.body))
-	require.Equal(t, pageRefreshSeconds, page.Header.Get("Refresh"))
+	require.Contains(t, string(page.body), statusPageScript)
 }
 
 func TestGracefulStopTransfersLeadershipAndAnswersAcceptedAppends(t *testing.T) {

@@ -2,7 +2,10 @@ package server
 
 import (
 	"bytes"
+	"context"
+	"crypto/sha256"
 	_ "embed"
+	"encoding/base64"
 	"fmt"
 	"html/template"
 	"net/http"
@@ -17,10 +20,26 @@ import (
 	"github.com/milvale/sidelog/internal/security"
 )
 
-const pageRefreshSeconds = "10"
+const (
+	pageRefreshSeconds = "10"
+	maxMatchCount      = 50
+	// maxSearchPageCount bounds the listing for a part of a name, which no index covers.
+	maxSearchPageCount = 10
+	// searchBytes covers the routes of one page.
+	searchBytes = 2 << 20
+)
 
 //go:embed status_page.html
 var statusPageSource string
+
+//go:embed status_page.js
+var statusPageScript string
+
+var statusPagePolicy = func() string {
+	sum := sha256.Sum256([]byte(statusPageScript))
+	return "default-src 'none'; script-src 'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) +
+		"'; connect-src 'self'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'"
+}()
 
 var statusTemplate = template.Must(template.New("status").Funcs(template.FuncMap{
 	"formatBytes": overview.FormatBytes, "formatCount": overview.FormatCount, "formatRate": overview.FormatRate, "formatByteRate": overview.FormatByteRate,
@@ -32,6 +51,7 @@ var statusTemplate = template.Must(template.New("status").Funcs(template.FuncMap
 	"formatState": func(state api.NodeState) string {
 		return strings.ToLower(strings.TrimPrefix(state.String(), "NODE_STATE_"))
 	},
+	"getScript":   func() template.JS { return template.JS(statusPageScript) },
 	"isGroupName": func(name string) bool { return api.ValidateName("group", name) == nil },
 	"split":       strings.Split,
 	"isOdd":       func(index int) bool { return index%2 == 1 },
@@ -50,11 +70,13 @@ func formatBound(isIncomplete bool, figure string) string {
 	}
 }
 
-// statusPage shows one of Cluster, Group and Error.
+// statusPage shows one of Cluster, Group, Matches and Error.
 type statusPage struct {
 	Scheme, Address, GroupName string
 	Cluster                    *api.ClusterStatus
 	Group                      *api.GroupOverview
+	Matches                    []string
+	HasMoreMatches             bool
 	Error                      string
 	// These counts exclude decommissioned and lost nodes.
 	NodeCount, LiveNodeCount, UnknownNodeCount uint64
@@ -66,7 +88,7 @@ func redactClusterStatus(status *api.ClusterStatus, identity *security.Identity)
 	overview.Redact(status, func(group string) bool { return identity.Authorize(security.RoleRead, group) == nil })
 }
 
-// newStatusPageHandler makes every response reload itself, so that a tab outlasts a recovery or a refusal.
+// newStatusPageHandler makes a refusal reload itself, so that a tab outlasts it. The page has a script for that.
 func (s *server) newStatusPageHandler() http.HandlerFunc {
 	handler := s.guardRequests(s.handleStatusPage)
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -81,7 +103,11 @@ func (s *server) handleStatusPage(w http.ResponseWriter, r *http.Request) error 
 	if err := getSession(r.Context()).identity.Authorize(security.RoleRead, page.GroupName); err != nil {
 		return err
 	}
-	if err := reserveReport(r, pageBytes, memory.PrioritySmall); err != nil {
+	sizeBytes := int64(pageBytes)
+	if page.GroupName != "" {
+		sizeBytes += searchBytes
+	}
+	if err := reserveReport(r, sizeBytes, memory.PrioritySmall); err != nil {
 		return err
 	}
 	statusCode := http.StatusOK
@@ -89,12 +115,17 @@ func (s *server) handleStatusPage(w http.ResponseWriter, r *http.Request) error 
 		failure := api.AsError(err)
 		page.Error, statusCode = failure.Message, getHTTPStatus(failure)
 	}
+	return page.write(w, statusCode)
+}
+
+func (p *statusPage) write(w http.ResponseWriter, statusCode int) error {
 	var body bytes.Buffer
-	if err := statusTemplate.Execute(&body, page); err != nil {
+	if err := statusTemplate.Execute(&body, p); err != nil {
 		return fmt.Errorf("render status page: %w", err)
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'; img-src data:; form-action 'self'; frame-ancestors 'none'")
+	w.Header().Set("Content-Security-Policy", statusPagePolicy)
+	w.Header().Del("Refresh")
 	w.WriteHeader(statusCode)
 	// A write fails only if the client is gone.
 	_, _ = body.WriteTo(w)
@@ -108,6 +139,9 @@ func (s *server) loadStatusPage(r *http.Request, page *statusPage) error {
 	}
 	if page.GroupName != "" {
 		page.Group, err = current.placement.GetGroupOverview(r.Context(), &api.GetGroupOverviewRequest{Group: page.GroupName})
+		if code := api.GetCode(err); code == api.Code_CODE_GROUP_NOT_FOUND || code == api.Code_CODE_INVALID_ARGUMENT {
+			return page.searchGroups(r, current)
+		}
 		return err
 	}
 	status, err := current.placement.GetOverview(r.Context(), &api.GetOverviewRequest{})
@@ -115,6 +149,42 @@ func (s *server) loadStatusPage(r *http.Request, page *statusPage) error {
 		page.setCluster(status)
 	}
 	return err
+}
+
+// searchGroups lists the names that start with GroupName or else, if the caller may read all groups, those that contain it in any case.
+func (p *statusPage) searchGroups(r *http.Request, current *instance) error {
+	err := p.addMatches(r.Context(), current, p.GroupName)
+	if err == nil && len(p.Matches) == 0 && getSession(r.Context()).identity.Authorize(security.RoleRead, "") == nil {
+		err = p.addMatches(r.Context(), current, "")
+	}
+	switch {
+	case err != nil || len(p.Matches) > 0:
+		return err
+	case p.HasMoreMatches:
+		return api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "no group's name starts with %.140q, and the cluster has too many groups to search for a part", p.GroupName)
+	default:
+		return api.Refusedf(api.Code_CODE_GROUP_NOT_FOUND, "no group matches %.140q", p.GroupName)
+	}
+}
+
+func (p *statusPage) addMatches(ctx context.Context, current *instance, prefix string) error {
+	request, part := &api.ListGroupsRequest{Prefix: prefix}, strings.ToLower(p.GroupName)
+	p.HasMoreMatches = true
+	for pageCount := 0; p.HasMoreMatches && pageCount < maxSearchPageCount; pageCount++ {
+		list, err := current.placement.ListGroups(ctx, request)
+		if err != nil {
+			return err
+		}
+		for _, route := range list.Routes {
+			if len(p.Matches) == maxMatchCount {
+				return nil
+			} else if strings.Contains(strings.ToLower(route.Group), part) {
+				p.Matches = append(p.Matches, route.Group)
+			}
+		}
+		request.After, p.HasMoreMatches = list.NextPage, list.NextPage != ""
+	}
+	return nil
 }
 
 func (p *statusPage) setCluster(status *api.ClusterStatus) {

@@ -103,7 +103,7 @@ func (l *logService) receiveUpload(u *uploadStream, upload *node.Upload, header 
 	if err != nil {
 		return err
 	}
-	l.metrics.observeUpload(result, staged.SizeBytes, stageDuration)
+	l.metrics.observeUpload(result, stageDuration)
 	return u.sendResult(result)
 }
 

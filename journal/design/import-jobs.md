@@ -57,3 +57,6 @@ An append stream must not block, so its small files are refused and retried inst
 Counting in each group's replicated state would be exact, but adds a table to every replica. Summing deltas in the catalog needs
 deduplication across failovers of both sides. So each leader counts what it acknowledges, stores that every 5 s, and a listing asks all nodes.
 `import-status` remains the exact answer. The rate counts bytes as they arrive: counting commits made a steady 8 MiB/s read as 0 or 17.
+
+No node can tell from records whether an importer has more. Putting the number of remaining files into each append was rejected, because it is per
+group and moves with the leader. Instead an importer reports to any one node, every 5 s and at its end, and never waits more than a second for that.

@@ -219,7 +219,9 @@ func TestRateHoldsForAllImportersTogether(t *testing.T) {
 
 	sh.Run("job", "set", "slow", "--rate", "0.001")
 	third, _ := sh.Start("import", "g", directory, "--job-id", "slow", "--settle-time", "0")
-	clitest.WaitUntil(t, "an upload waits", func() bool { return strings.Contains(sh.Run("job", "status", "slow", "--json"), `"uploads_in_flight":1`) })
+	clitest.WaitUntil(t, "an upload waits", func() bool {
+		return strings.Contains(sh.Run("job", "status", "slow", "--json"), `"uploads_in_flight":1`)
+	})
 	sh.Run("job", "set", "slow", "--rate", "0")
 	require.NoError(t, clitest.WaitForExit(t, third))
 }

@@ -136,6 +136,9 @@ func Redact(status *api.ClusterStatus, mayRead func(group string) bool) {
 	}
 	o.LargestGroups, o.HottestGroups = keepReadable(o.LargestGroups, mayRead), keepReadable(o.HottestGroups, mayRead)
 	o.LaggingReplicas, o.DamagedReplicas = keepReadable(o.LaggingReplicas, mayRead), keepReadable(o.DamagedReplicas, mayRead)
+	if !mayRead("") {
+		o.Jobs = nil
+	}
 	o.Consumers.Cursors = keepReadable(o.Consumers.Cursors, mayRead)
 	isHidden := func(group string) bool { return !mayRead(group) }
 	o.RetentionSuspendedGroups = slices.DeleteFunc(o.RetentionSuspendedGroups, isHidden)

@@ -133,11 +133,10 @@ func TestRatesAndFailuresExpire(t *testing.T) {
 	// A replica that has led only since the sample may have caught up meanwhile.
 	source.appendRecords(1, 1000)
 	source.details[1].Term++
-	source.requests = &api.Traffic{ImportedBytes: 500, FailedWrites: []*api.FailureCount{{Code: "disk_full", Count: 3}}}
+	source.requests = &api.Traffic{FailedWrites: []*api.FailureCount{{Code: "disk_full", Count: 3}}}
 	o := runSurvey(t, surveyor, 5)
 	require.EqualValues(t, 10, o.Traffic.RecordsPerSecond)
 	require.EqualValues(t, 10*recordBytes, o.Traffic.BytesPerSecond)
-	require.EqualValues(t, 100, o.Traffic.ImportBytesPerSecond)
 	require.Equal(t, "200 B/s, about 20s left", formatProgress(o.CatchUps[0]))
 	require.Equal(t, "3 disk_full", FormatFailures(o.Traffic.FailedWrites))
 
@@ -149,9 +148,8 @@ func TestRatesAndFailuresExpire(t *testing.T) {
 	}
 	require.Equal(t, visitCount, source.visitCount, "samples of an idle node visit no replica")
 	o = runSurvey(t, surveyor, 66)
-	require.Zero(t, o.Traffic.RecordsPerSecond+o.Traffic.ImportBytesPerSecond)
+	require.Zero(t, o.Traffic.RecordsPerSecond)
 	require.Empty(t, o.Traffic.FailedWrites)
-	require.EqualValues(t, 500, o.Traffic.ImportedBytes)
 }
 
 func TestStuckCursorCostsOneLookup(t *testing.T) {

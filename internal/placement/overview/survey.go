@@ -53,7 +53,7 @@ type sample struct {
 type Surveyor struct {
 	source  Source
 	address string
-	// countRequests returns the imports, failed writes and latencies since the process started.
+	// countRequests returns the failed writes and latencies since the process started.
 	countRequests func() *api.Traffic
 	cursors       cursorMeter
 
@@ -154,10 +154,6 @@ func (s *Surveyor) Survey(ctx context.Context, now time.Time) (*api.Overview, er
 	part, window := newOverview(), newRateWindow(samples, now)
 	if part.Traffic = s.countRequests(); len(samples) > 0 {
 		subtractTraffic(part.Traffic, samples[0].requests)
-	}
-	if len(window.samples) > 0 {
-		oldest := window.samples[0]
-		part.Traffic.ImportBytesPerSecond = window.computeRate(oldest, oldest.requests.ImportedBytes, part.Traffic.ImportedBytes)
 	}
 	catchUps, consumed, load := map[uint64]*api.CatchUp{}, map[uint64]replica.Detail{}, &api.GroupLoad{}
 	err := s.source.VisitDetails(ctx, func(detail *replica.Detail) {

@@ -56,7 +56,7 @@ func ListProblemTables(status *api.ClusterStatus) []Table {
 	)
 }
 
-// ListLoadTables returns the nonempty tables about consumers, groups and requests.
+// ListLoadTables returns the nonempty tables about jobs, consumers, groups and requests.
 func ListLoadTables(o *api.Overview) []Table {
 	var latencies []*api.Latency
 	for _, latency := range o.GetTraffic().GetLatencies() {
@@ -64,7 +64,10 @@ func ListLoadTables(o *api.Overview) []Table {
 			latencies = append(latencies, latency)
 		}
 	}
+	jobs := BuildJobTable(o.GetJobs(), time.UnixMilli(o.GetTimeUnixMs()))
+	jobs.Title += FormatOmittedNodes(o)
 	return omitEmpty(
+		jobs,
 		buildCursorTable("Consumers that are furthest behind", o.GetConsumers().GetCursors()),
 		buildLoadTable("hottest", "Hottest groups", o.GetHottestGroups()...),
 		buildLoadTable("largest", "Largest groups", o.GetLargestGroups()...),
@@ -117,7 +120,7 @@ func buildCursorTable(title string, cursors []*api.CursorLag) Table {
 			age = Unknown
 		}
 		return []string{cursor.Group, cursor.Cursor, FormatCount(cursor.LagRecords), size, age, FormatCount(cursor.LostRecordCount)}
-	}, "Group", "Cursor", "Records", "Bytes", "Age", "Dropped unread")
+	}, "Group", "Cursor", "Records behind", "Bytes behind", "Time behind", "Dropped unread")
 }
 
 func formatProgress(catchUp *api.CatchUp) string {

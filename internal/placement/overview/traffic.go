@@ -19,7 +19,6 @@ func subtractTraffic(totals, earlier *api.Traffic) {
 func addTraffic(total, part *api.Traffic) {
 	total.RecordsPerSecond += part.GetRecordsPerSecond()
 	total.BytesPerSecond += part.GetBytesPerSecond()
-	total.ImportBytesPerSecond += part.GetImportBytesPerSecond()
 	total.ImportedBytes += part.GetImportedBytes()
 	total.ImportedRecordCount += part.GetImportedRecordCount()
 	addRequests(total, part, 1)
