@@ -35,7 +35,7 @@ func (h *harness) checkImportCount(expected int64) {
 }
 
 func (h *harness) openRoot() *keyRange {
-	root, err := openRange(h.ctx, devtest.NewClient(h.t, client.Config{Addresses: h.cluster.Addresses()}), "tsdb", "", "")
+	root, err := openRange(h.ctx, devtest.NewClient(h.t, client.Config{Addresses: h.cluster.Addresses()}), "tsdb", "")
 	require.NoError(h.t, err)
 	return root
 }

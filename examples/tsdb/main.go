@@ -18,7 +18,7 @@ import (
 	"github.com/milvale/sidelog/client"
 )
 
-const usage = `usage: tsdb [--addr HOST:PORT,...] [--database NAME] [--cert-dir DIR [--cert-name NAME]] COMMAND
+const usage = `usage: tsdb [--addr HOST:PORT,...] [--node HOST:PORT] [--database NAME] [--cert-dir DIR [--cert-name NAME]] COMMAND
   replica --name NAME --dir DIR [--listen ADDR] [--checkpoint-interval N] [--snapshot-bytes N]
   write            add the CSV rows series,time,value from standard input
   import --job-id ID FILE...
@@ -38,12 +38,16 @@ func run(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("tsdb", flag.ExitOnError)
 	flags.Usage = func() { fmt.Fprintln(os.Stderr, usage) }
 	addresses := flags.String("addr", "127.0.0.1:7400", "sidelog nodes")
+	nodeAddress := flags.String("node", "", "advertised address of the node on this machine; a replica then follows only that node's ranges, and links their files")
 	database := flags.String("database", "tsdb", "name of the root range's group")
 	certDirectory := flags.String("cert-dir", "", "enables TLS with the certificates in this directory")
 	certName := flags.String("cert-name", "admin", "name of the client certificate")
 	_ = flags.Parse(args) // It exits on an error.
 	command := map[string]func(context.Context, *keyRange, []string) error{
-		"replica": runReplica, "write": runWrite, "import": runImport, "split": runSplit,
+		"replica": func(ctx context.Context, root *keyRange, args []string) error {
+			return runReplica(ctx, root, *nodeAddress, args)
+		},
+		"write": runWrite, "import": runImport, "split": runSplit,
 	}[flags.Arg(0)]
 	isGlobalFlag := func(arg string) bool {
 		name, _, _ := strings.Cut(arg, "=")
@@ -57,14 +61,14 @@ func run(ctx context.Context, args []string) error {
 	if err != nil {
 		return fmt.Errorf("load --cert-dir: %w", err)
 	}
-	c, err := client.New(client.Config{Addresses: strings.Split(*addresses, ","), TLS: tlsConfig})
+	c, err := client.New(client.Config{Addresses: strings.Split(*addresses, ","), LocalAddress: *nodeAddress, TLS: tlsConfig})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	root, err := openRange(connectContext, c, *database, "", "")
+	root, err := openRange(connectContext, c, *database, "")
 	if err != nil {
 		return err
 	}
@@ -72,7 +76,7 @@ func run(ctx context.Context, args []string) error {
 }
 
 // runReplica serves until it fails or is killed: the store needs no clean shutdown.
-func runReplica(ctx context.Context, root *keyRange, args []string) error {
+func runReplica(ctx context.Context, root *keyRange, nodeAddress string, args []string) error {
 	flags := flag.NewFlagSet("replica", flag.ExitOnError)
 	name := flags.String("name", "", "cursor name, unique to this replica")
 	directory := flags.String("dir", "", "data directory")
@@ -97,9 +101,13 @@ func runReplica(ctx context.Context, root *keyRange, args []string) error {
 	fmt.Printf("http://%s/query\n", listener.Addr())
 
 	p := &replica{name: *name, store: store, checkpointInterval: *interval, minSnapshotIntervalBytes: *snapshotBytes}
+	failures := make(chan error, 3)
+	if nodeAddress != "" {
+		p.assignment = newAssignment()
+		go func() { failures <- p.assignment.watch(ctx, root.client, root.group.Name(), nodeAddress) }()
+	}
 	routes := http.NewServeMux()
 	routes.Handle("GET /query", p.handleQuery(root))
-	failures := make(chan error, 2)
 	go func() { failures <- http.Serve(listener, routes) }()
 	go func() { failures <- p.follow(ctx, root) }()
 	return <-failures

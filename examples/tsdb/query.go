@@ -8,11 +8,12 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 )
 
-// handleQuery answers GET /query[?series=NAME] with CSV rows in key order. The
-// answer includes every write that was acknowledged before the request.
+// handleQuery answers GET /query[?series=NAME] with the CSV rows of the replica's ranges,
+// in key order. The answer includes every write that was acknowledged before the request.
 func (p *replica) handleQuery(root *keyRange) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		series, err := parseQuery(request.URL.RawQuery)
@@ -20,19 +21,25 @@ func (p *replica) handleQuery(root *keyRange) http.HandlerFunc {
 			http.Error(response, err.Error(), http.StatusBadRequest)
 			return
 		}
-		if err := p.waitUntilCurrent(request.Context(), root); err != nil {
+		ranges, err := p.listCurrentRanges(request.Context(), root, series)
+		if err != nil {
 			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		lower, upper := root.getBounds()
-		if series != "" {
-			lower, upper = []byte(pointPrefix+series+"\x00"), []byte(pointPrefix+series+"\x01")
+		if series != "" && len(ranges) == 0 {
+			http.Error(response, fmt.Sprintf("the range of series %q is on other machines", series), http.StatusMisdirectedRequest)
+			return
 		}
 		response.Header().Set("Content-Type", "text/csv")
 		rows := csv.NewWriter(response)
-		err = p.store.scan(lower, upper, func(key, value []byte) error { return rows.Write(decodePoint(key, value).formatRow()) })
-		if err != nil {
-			panic(http.ErrAbortHandler) // The client must not take a partial answer for a whole one.
+		for _, r := range ranges {
+			lower, upper := r.getBounds()
+			if series != "" {
+				lower, upper = []byte(pointPrefix+series+"\x00"), []byte(pointPrefix+series+"\x01")
+			}
+			if p.store.scan(lower, upper, func(key, value []byte) error { return rows.Write(decodePoint(key, value).formatRow()) }) != nil {
+				panic(http.ErrAbortHandler) // The client must not take a partial answer for a whole one.
+			}
 		}
 		rows.Flush()
 	}
@@ -51,28 +58,39 @@ func parseQuery(rawQuery string) (string, error) {
 	return series, validateSeries(series)
 }
 
-// waitUntilCurrent returns once the store has applied what r and its descendants hold now.
-func (p *replica) waitUntilCurrent(ctx context.Context, r *keyRange) error {
-	status, err := r.group.GetStatus(ctx, client.ReadOptions{})
-	if err != nil {
-		return err
+// listCurrentRanges returns the replica's unsplit ranges from r down, or only that of series unless it is empty. The store has applied what they hold now.
+func (p *replica) listCurrentRanges(ctx context.Context, r *keyRange, series string) (ranges []*keyRange, err error) {
+	if series != "" && !r.contains(series) {
+		return nil, nil
 	}
+	var status *api.GroupStatus
 	for {
-		nextOffset, err := p.store.getProgress(r)
-		if err != nil {
-			return err
+		if isNeeded, _, err := p.assignment.check(ctx, r); err != nil || !isNeeded {
+			return nil, err
 		}
-		if nextOffset >= status.NextOffset {
+		if status == nil {
+			if status, err = r.group.GetStatus(ctx, client.ReadOptions{}); err != nil {
+				return nil, err
+			}
+		}
+		if nextOffset, err := p.store.getProgress(r); err != nil {
+			return nil, err
+		} else if nextOffset >= status.NextOffset {
 			break
 		}
 		select {
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 	if !status.Sealed {
-		return nil
+		return []*keyRange{r}, nil
 	}
-	return r.forEachChild(ctx, func(child *keyRange) error { return p.waitUntilCurrent(ctx, child) })
+	err = r.forEachChild(ctx, func(child *keyRange) error {
+		below, err := p.listCurrentRanges(ctx, child, series)
+		ranges = append(ranges, below...)
+		return err
+	})
+	return ranges, err
 }

@@ -26,6 +26,8 @@ const (
 	splitEpoch        = 1
 	pollInterval      = 20 * time.Millisecond
 	maxGroupNameBytes = 128
+	// keptNameBytes is the part of a longer name that precedes its hash.
+	keptNameBytes = maxGroupNameBytes - len(":") - 32
 )
 
 // keyRange is an interval of series and the log of its changes. The ranges form
@@ -39,20 +41,20 @@ type keyRange struct {
 	children   atomic.Pointer[[2]*keyRange]
 }
 
-// openRange creates the range's group if it does not exist.
-func openRange(ctx context.Context, c *client.Client, name, start, end string) (*keyRange, error) {
+// openRange returns a range without bounds, and creates its group if it does not exist. parentName is empty for the root.
+func openRange(ctx context.Context, c *client.Client, name, parentName string) (*keyRange, error) {
 	group, err := c.OpenGroup(ctx, name)
 	if api.GetCode(err) == api.Code_CODE_GROUP_NOT_FOUND {
-		group, err = createRangeGroup(ctx, c, name)
+		group, err = createRangeGroup(ctx, c, name, parentName)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open range %s: %w", name, err)
 	}
-	return newRange(ctx, c, group, start, end)
+	return newRange(ctx, c, group, "", "")
 }
 
 // createRangeGroup does not replace a range that has a child, because an empty group would hide the child's rows.
-func createRangeGroup(ctx context.Context, c *client.Client, name string) (*client.Group, error) {
+func createRangeGroup(ctx context.Context, c *client.Client, name, parentName string) (*client.Group, error) {
 	for index := range 2 {
 		if _, err := c.OpenGroup(ctx, formatChildName(name, index)); err == nil {
 			return openExistingGroup(ctx, c, name) // Another process may have created and split it meanwhile.
@@ -60,7 +62,12 @@ func createRangeGroup(ctx context.Context, c *client.Client, name string) (*clie
 			return nil, err
 		}
 	}
-	return c.CreateGroup(ctx, name, 3)
+	// The parent's machines already have a child's rows, so a split copies nothing.
+	groups, err := c.CreateGroupsWith(ctx, []string{name}, client.CreateOptions{Like: parentName})
+	if err != nil {
+		return nil, err
+	}
+	return groups[0], nil
 }
 
 func openExistingGroup(ctx context.Context, c *client.Client, name string) (*client.Group, error) {
@@ -97,11 +104,13 @@ func formatChildName(parentName string, index int) string {
 	name := fmt.Sprint(parentName, ".", index)
 	if len(name) > maxGroupNameBytes {
 		hash := sha256.Sum256([]byte(name))
-		suffix := fmt.Sprintf(":%x", hash[:16])
-		name = name[:maxGroupNameBytes-len(suffix)] + suffix
+		name = fmt.Sprintf("%s:%x", name[:keptNameBytes], hash[:16])
 	}
 	return name
 }
+
+// getDescendantPrefix returns the start of the names below a range. Beyond keptNameBytes, other ranges share it.
+func getDescendantPrefix(name string) string { return (name + ".")[:min(len(name)+1, keptNameBytes)] }
 
 // openChild opens the left (0) or right (1) child of a sealed range. split has created it, so a missing one was lost.
 func (r *keyRange) openChild(ctx context.Context, index int, start, end string) (*keyRange, error) {
@@ -216,7 +225,7 @@ func (r *keyRange) split(ctx context.Context, series string) error {
 // prepareChild creates a child, or checks that the existing one belongs to this split. A restore or a recovery
 // can return r to a time before an earlier split. The snapshots of that split's children would replace r's later rows.
 func (r *keyRange) prepareChild(ctx context.Context, index int) error {
-	child, err := openRange(ctx, r.client, formatChildName(r.group.Name(), index), "", "")
+	child, err := openRange(ctx, r.client, formatChildName(r.group.Name(), index), r.group.Name())
 	if err != nil {
 		return err
 	}

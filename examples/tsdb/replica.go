@@ -2,10 +2,11 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
 
@@ -15,11 +16,12 @@ import (
 	"github.com/milvale/sidelog/client"
 )
 
-// replica applies the logs of all ranges to one store.
+// replica applies the logs of its ranges to one store.
 type replica struct {
 	// name is the replica's cursor in every range.
-	name  string
-	store *store
+	name       string
+	store      *store
+	assignment *assignment
 	// checkpointInterval is the number of records between two moves of a range's cursor.
 	checkpointInterval uint64
 	// minSnapshotIntervalBytes is the least size of the records between two snapshots of a range.
@@ -28,11 +30,9 @@ type replica struct {
 
 // follow applies a range to its end and then its children. It returns only an error.
 func (p *replica) follow(ctx context.Context, r *keyRange) error {
-	err := p.applyLog(ctx, r)
-	for api.GetCode(err) == api.Code_CODE_TRUNCATED {
-		if err = p.restoreSnapshot(ctx, r); err == nil {
-			err = p.applyLog(ctx, r)
-		}
+	err := p.applyWhileAssigned(ctx, r)
+	for errors.Is(err, errUnassigned) {
+		err = p.applyWhileAssigned(ctx, r)
 	}
 	if err != nil {
 		return fmt.Errorf("follow range %s: %w", r.group.Name(), err)
@@ -46,6 +46,35 @@ func (p *replica) follow(ctx context.Context, r *keyRange) error {
 		followers.Go(func() error { return p.follow(ctx, child) })
 	}
 	return followers.Wait()
+}
+
+var errUnassigned = errors.New("the range has left this machine's node")
+
+// applyWhileAssigned waits until r is assigned to this machine. It returns nil at the end of a sealed range, and errUnassigned if r leaves before that.
+func (p *replica) applyWhileAssigned(ctx context.Context, r *keyRange) error {
+	isNeeded, _, err := p.assignment.check(ctx, r)
+	if err == nil && !isNeeded {
+		// The cursor would keep the log from being truncated. If r returns, a snapshot replaces what this store has missed.
+		if _, err = r.group.DeleteCursor(ctx, p.name); err == nil || api.GetCode(err) == api.Code_CODE_NOT_FOUND {
+			err = p.assignment.waitUntil(ctx, r, true)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		if p.assignment.waitUntil(ctx, r, false) == nil {
+			cancel(errUnassigned)
+		}
+	}()
+	for err = p.applyLog(ctx, r); api.GetCode(err) == api.Code_CODE_TRUNCATED; {
+		if err = p.restoreSnapshot(ctx, r); err == nil {
+			err = p.applyLog(ctx, r)
+		}
+	}
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 // applyLog returns nil at the end of a sealed range.
@@ -86,14 +115,13 @@ func (p *replica) applyLog(ctx context.Context, r *keyRange) error {
 }
 
 func (p *replica) applyRecord(ctx context.Context, r *keyRange, record *api.Record) error {
-	download := func(destination io.Writer) error { return r.group.WriteData(ctx, record, destination) }
 	var points []point
 	switch kind := string(record.Metadata); {
 	case kind == tableRecord:
-		return p.store.ingestTable(ctx, r, record.Offset+1, download)
+		return p.store.ingestTable(ctx, r, record, record.Offset+1)
 	case kind == pointsRecord:
 		var data bytes.Buffer
-		if err := download(&data); err != nil {
+		if err := r.group.WriteData(ctx, record, &data); err != nil {
 			return err
 		}
 		if err := json.Unmarshal(data.Bytes(), &points); err != nil {
@@ -161,8 +189,9 @@ func (p *replica) restoreSnapshot(ctx context.Context, r *keyRange) error {
 		return fmt.Errorf("log starts at offset %d and no snapshot covers the records before it", status.FirstOffset)
 	}
 	slog.Info("restoring snapshot", "range", r.group.Name(), "covers_before", status.Snapshot.CoversBefore)
-	return p.store.ingestTable(ctx, r, status.Snapshot.CoversBefore, func(destination io.Writer) error {
-		_, err := r.group.ReadRecord(ctx, status.Snapshot.Offset, destination, client.ReadOptions{})
+	page, err := r.group.Read(ctx, status.Snapshot.Offset, client.ReadOptions{MaxRecords: 1})
+	if err != nil {
 		return err
-	})
+	}
+	return p.store.ingestTable(ctx, r, page.Records[0], status.Snapshot.CoversBefore)
 }

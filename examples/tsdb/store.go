@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/milvale/sidelog/api"
 )
 
 const mergerName = "tsdb.sum"
@@ -138,16 +141,17 @@ func (s *store) addPoints(r *keyRange, points []point, nextOffset uint64) error 
 
 func (s *store) sync() error { return s.db.LogData(nil, pebble.Sync) }
 
-// ingestTable ingests the SSTable that download writes, together with a second
-// one that holds the progress. Pebble adds both or neither.
-func (s *store) ingestTable(ctx context.Context, r *keyRange, nextOffset uint64, download func(io.Writer) error) error {
+// ingestTable ingests the SSTable in record, together with a second one that holds the progress. Pebble adds both or neither.
+// It links the table and never writes to it, so the local node's side file becomes the store's without a copy. Its blocks have checksums.
+func (s *store) ingestTable(ctx context.Context, r *keyRange, record *api.Record, nextOffset uint64) error {
 	dataPath, progressPath := s.getScratchPath(r, "data"), s.getScratchPath(r, "progress")
-	file, err := os.Create(dataPath)
+	defer os.Remove(dataPath) // After a failure, it would be in the way of another record.
+	result, err := r.group.LinkRecord(ctx, record, dataPath)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(download(file), file.Sync(), file.Close()); err != nil {
-		return err
+	if record.Sideloaded {
+		slog.Info("ingesting", "range", r.group.Name(), "offset", record.Offset, "method", result.Method, "copy_reason", result.CopyReason)
 	}
 	err = writeTable(progressPath, func(table *sstable.Writer) error {
 		return table.Set(encodeProgressKey(r), encodeValue(int64(nextOffset)))

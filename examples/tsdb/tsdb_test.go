@@ -7,6 +7,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -154,8 +155,7 @@ func (h *harness) findLeader(group *client.Group) *devcluster.Node {
 	return h.cluster.FindNode(status.Leader)
 }
 
-// checkQuery compares a replica's whole content with the expected sums, and returns it.
-func (h *harness) checkQuery(replica *process) []point {
+func (h *harness) fetchPoints(replica *process) []point {
 	request, err := http.NewRequestWithContext(h.ctx, http.MethodGet, replica.queryURL, nil)
 	require.NoError(h.t, err)
 	response, err := http.DefaultClient.Do(request)
@@ -164,6 +164,12 @@ func (h *harness) checkQuery(replica *process) []point {
 	require.Equal(h.t, http.StatusOK, response.StatusCode)
 	points, err := readPoints(response.Body)
 	require.NoError(h.t, err)
+	return points
+}
+
+// checkQuery compares a replica's whole content with the expected sums, and returns it.
+func (h *harness) checkQuery(replica *process) []point {
+	points := h.fetchPoints(replica)
 	require.Equal(h.t, len(h.expected), len(points), "point count")
 	for _, p := range points {
 		require.Equal(h.t, h.expected[point{Series: p.Series, Time: p.Time}], p.Value, "series %s at time %d", p.Series, p.Time)
@@ -183,7 +189,7 @@ func TestReplicasAgreeAfterCrashesAndSplit(t *testing.T) {
 	h := newHarness(t, devcluster.Config{})
 	ctx, cluster := h.ctx, h.cluster
 	c := devtest.NewClient(t, client.Config{Addresses: cluster.Addresses()})
-	root, err := openRange(ctx, c, "tsdb", "", "")
+	root, err := openRange(ctx, c, "tsdb", "")
 	require.NoError(t, err)
 	earlyFiles := h.generateFiles("early", 4)
 	replicaA, replicaB := h.startReplica("a"), h.startReplica("b")
@@ -293,7 +299,7 @@ func TestSecuredReplicaAppendsSnapshotsBySize(t *testing.T) {
 	_, err = c.CreateGroup(h.ctx, "tsdb", 3)
 	require.NoError(t, err)
 	h.run("--cert-name", "writer", "write")
-	root, err := openRange(h.ctx, c, "tsdb", "", "")
+	root, err := openRange(h.ctx, c, "tsdb", "")
 	require.NoError(t, err)
 
 	replica := h.startReplica("a")
@@ -333,7 +339,7 @@ func TestSplitsContinueBeyondTheLongestName(t *testing.T) {
 	for _, series := range []string{"host10", "host20", "host30", "host15"} {
 		h.run("split", series)
 	}
-	root, err := openRange(h.ctx, devtest.NewClient(t, client.Config{Addresses: h.cluster.Addresses()}), h.globalArgs[1], "", "")
+	root, err := openRange(h.ctx, devtest.NewClient(t, client.Config{Addresses: h.cluster.Addresses()}), h.globalArgs[1], "")
 	require.NoError(t, err)
 	require.NoError(t, root.write(h.ctx, h.generatePoints(200)))
 	h.checkQuery(h.startReplica("a"))
@@ -414,10 +420,10 @@ func TestSplitAdoptsUsedChildrenOnlyAfterItsSplitRecord(t *testing.T) {
 	h := newHarness(t, devcluster.Config{})
 	c := devtest.NewClient(t, client.Config{Addresses: h.cluster.Addresses()})
 	for stepCount, database := range []string{"writable", "fenced", "recorded"} {
-		root, err := openRange(h.ctx, c, database, "", "")
+		root, err := openRange(h.ctx, c, database, "")
 		require.NoError(t, err)
 		require.NoError(t, root.write(h.ctx, []point{{"mem", 1, 1}}))
-		child, err := openRange(h.ctx, c, database+".1", "mem", "")
+		child, err := openRange(h.ctx, c, database+".1", database)
 		require.NoError(t, err)
 		require.NoError(t, child.write(h.ctx, []point{{"mem", 1, 10}}))
 		if stepCount > 0 {
@@ -453,4 +459,100 @@ func TestQueryRejectsInvalidParameters(t *testing.T) {
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, expectedStatus, response.StatusCode, query)
 	}
+}
+
+// waitForRows waits until replica has exactly the expected sums of the series from start up to end. It learns of a move a moment later.
+func (h *harness) waitForRows(replica *process, start, end string) {
+	expected := maps.Clone(h.expected)
+	maps.DeleteFunc(expected, func(p point, _ int64) bool { return p.Series < start || p.Series >= end })
+	for actual := map[point]int64{{}: 0}; !maps.Equal(expected, actual); time.Sleep(10 * pollInterval) {
+		clear(actual)
+		for _, p := range h.fetchPoints(replica) {
+			key := point{Series: p.Series, Time: p.Time}
+			require.Equal(h.t, h.expected[key], p.Value, "series %s at time %d", p.Series, p.Time)
+			actual[key] = p.Value
+		}
+	}
+}
+
+func TestEachMachineLinksAndFollowsItsOwnRanges(t *testing.T) {
+	exportDirectory := t.TempDir()
+	h := newHarness(t, devcluster.Config{ExtraArgs: []string{"--export-dir", exportDirectory}})
+	h.directory = exportDirectory
+	root, err := openRange(h.ctx, devtest.NewClient(t, client.Config{Addresses: h.cluster.Addresses()}), "tsdb", "")
+	require.NoError(t, err)
+	_, err = root.group.SetPlacement(h.ctx, api.Placement_PLACEMENT_MANUAL)
+	require.NoError(t, err)
+	first := h.cluster.Nodes[0]
+	added, err := h.cluster.AddNode(h.ctx)
+	require.NoError(t, err)
+	startOn := func(node *devcluster.Node) *process {
+		h.globalArgs = []string{"--node", node.Address}
+		defer func() { h.globalArgs = nil }()
+		return h.startReplica(fmt.Sprint("machine", node.Index))
+	}
+	onFirst, onAdded := startOn(first), startOn(added)
+
+	t.Log("importing until the store shares a side file, which a starved node or a compaction can prevent")
+	for round, isShared := 0, false; !isShared; round++ {
+		h.run(append([]string{"import", "--job-id", "night"}, h.generateFiles(fmt.Sprint("round", round), 1)...)...)
+		h.waitForRows(onFirst, "", "z")
+		isShared = shareFile(t, filepath.Join(first.Directory, "side", "*"), filepath.Join(exportDirectory, "machine0", "db", "*.sst"))
+	}
+	h.waitForRows(onAdded, "", "")
+
+	t.Log("splitting, and moving the right child to the added machine while its replica is killed")
+	h.run("split", "host20")
+	children, err := root.waitForChildren(h.ctx)
+	require.NoError(t, err)
+	moveRightChild := func(from, to *devcluster.Node) {
+		for route := (&api.Route{}); !route.IsReplicaMoved(from.Address, to.Address); time.Sleep(pollInterval) {
+			if moved, err := children[1].group.MoveReplica(h.ctx, from.Address, to.Address); err == nil {
+				route = moved
+			}
+			require.NoError(t, h.ctx.Err())
+		}
+	}
+	stopWriter := h.startWriter(root, 50)
+	moveRightChild(first, added)
+	importer := h.start(append([]string{"import", "--job-id", "night"}, h.generateFiles("late", 3)...)...)
+	h.readLine(importer)
+	require.NoError(t, onAdded.Kill())
+	onAdded = startOn(added)
+	require.NoError(t, importer.Wait())
+	stopWriter()
+	h.waitForRows(onFirst, "", "host20")
+	h.waitForRows(onAdded, "host20", "z")
+	response, err := http.Get(onFirst.queryURL + "?series=host30")
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusMisdirectedRequest, response.StatusCode)
+
+	t.Log("moving it back after the log has been truncated past the first machine's progress")
+	status, err := children[1].group.GetStatus(h.ctx, client.ReadOptions{})
+	for endOffset := status.GetNextOffset(); err == nil && status.FirstOffset < endOffset; status, err = children[1].group.GetStatus(h.ctx, client.ReadOptions{}) {
+		h.run(append([]string{"import", "--job-id", "night"}, h.generateFiles(fmt.Sprint("offset", status.NextOffset), 1)...)...)
+	}
+	require.NoError(t, err)
+	moveRightChild(added, first)
+	h.waitForRows(onFirst, "", "z")
+	h.waitForRows(onAdded, "", "")
+}
+
+// shareFile reports whether a file matches both patterns.
+func shareFile(t *testing.T, firstPattern, secondPattern string) bool {
+	listFiles := func(pattern string) (files []os.FileInfo) {
+		paths, err := filepath.Glob(pattern)
+		require.NoError(t, err)
+		for _, path := range paths {
+			if info, err := os.Stat(path); err == nil {
+				files = append(files, info)
+			}
+		}
+		return files
+	}
+	second := listFiles(secondPattern)
+	return slices.ContainsFunc(listFiles(firstPattern), func(a os.FileInfo) bool {
+		return slices.ContainsFunc(second, func(b os.FileInfo) bool { return os.SameFile(a, b) })
+	})
 }
