@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/tools/history"
 )
 
@@ -50,6 +51,8 @@ type Report struct {
 
 	Backups BackupCounts `json:"backups"`
 	Keys    KeyCounts    `json:"keys"`
+	// LinkCounts counts the files that LinkRecord created, by method.
+	LinkCounts map[client.LinkMethod]int `json:"link_counts"`
 
 	mutex sync.Mutex
 }
@@ -78,7 +81,7 @@ func (d *Durations) String() string {
 func newReport(seed uint64) *Report {
 	return &Report{
 		Seed: seed, Violations: []string{}, FaultCounts: map[string]int{}, AppendCounts: map[history.Outcome]int{},
-		ErrorCounts: map[string]int{}, DamageCounts: map[string]int{}, WriteGaps: map[string]*Durations{},
+		ErrorCounts: map[string]int{}, DamageCounts: map[string]int{}, WriteGaps: map[string]*Durations{}, LinkCounts: map[client.LinkMethod]int{},
 	}
 }
 

@@ -24,8 +24,9 @@ import (
 )
 
 const (
-	historyFileName = "history.jsonl"
-	eventsFileName  = "events.log"
+	historyFileName     = "history.jsonl"
+	eventsFileName      = "events.log"
+	exportDirectoryName = "export"
 )
 
 type runner struct {
@@ -79,7 +80,8 @@ func (r *runner) runOnCluster(ctx context.Context) error {
 		defer r.network.Close()
 		cluster, err := devcluster.Start(ctx, devcluster.Config{
 			Binary: r.config.Binary, Directory: r.directory, NodeCount: r.config.NodeCount,
-			FaultLayer: true, FaultSeed: r.config.Seed, ConfigureNode: r.configureNode, ExtraArgs: r.config.ServeArgs,
+			FaultLayer: true, FaultSeed: r.config.Seed, ConfigureNode: r.configureNode,
+			ExtraArgs: append([]string{"--export-dir", filepath.Join(r.directory, exportDirectoryName)}, r.config.ServeArgs...),
 		})
 		if err != nil {
 			return err

@@ -68,6 +68,8 @@ var faults = []fault{
 	{name: "zone-kill", weight: 1, inject: (*faultInjection).injectZoneKill, isCrash: true, isExclusive: true},
 	{name: "lag", weight: 1, inject: (*faultInjection).injectLag, isExclusive: true},
 	{name: "snapshot", weight: 2, inject: (*faultInjection).injectSnapshot, isCrash: true, isExclusive: true},
+	{name: "link-crash", weight: 1, inject: (*faultInjection).injectLinkCrash, isCrash: true},
+	{name: "job-stop", weight: 1, inject: (*faultInjection).injectJobStop},
 	{name: "takeover-foreign", weight: 1, inject: (*faultInjection).injectForeignTakeover, isCrash: true},
 	{name: "takeover-empty", weight: 1, inject: (*faultInjection).injectEmptyTakeover, isCrash: true, isDamaging: true},
 	{name: "clock-jump", weight: 2, inject: (*faultInjection).injectClockJump, isExclusive: true},
@@ -152,7 +154,7 @@ func (r *runner) checkCluster(ctx context.Context, random *rand.Rand) error {
 			return err
 		}
 	}
-	return r.measureFileRemoval(ctx, random)
+	return r.measureFileRemoval(ctx, random, r.workload.groups[0])
 }
 
 func (r *runner) runInjection(ctx context.Context, f fault, random *rand.Rand) error {

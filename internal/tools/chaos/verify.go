@@ -114,10 +114,10 @@ func (r *runner) checkStoreIDs(ctx context.Context) error {
 }
 
 // measureFileRemoval imports a record, truncates it, and waits until no node has a side file up to its index.
-func (r *runner) measureFileRemoval(ctx context.Context, random *rand.Rand) error {
+func (r *runner) measureFileRemoval(ctx context.Context, random *rand.Rand, g *group) error {
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()
-	w, g := r.workload, r.workload.groups[0]
+	w := r.workload
 	var index uint64
 	var truncateTime time.Time
 	err := retryUntilSuccess(ctx, func() error {
@@ -139,7 +139,7 @@ func (r *runner) measureFileRemoval(ctx context.Context, random *rand.Rand) erro
 	if err != nil {
 		return fmt.Errorf("import, truncate and remove a record of group %s within %v: %w", g.Name(), livenessTimeout, err)
 	}
-	r.report.FileRemoval.addSample(time.Since(truncateTime))
+	r.report.update(func() { r.report.FileRemoval.addSample(time.Since(truncateTime)) })
 	return nil
 }
 

@@ -28,6 +28,7 @@ type batch struct {
 	records        []*api.NewRecord
 	contents       []history.Content
 	isKeyed        bool
+	jobID          string
 	expectedOffset *uint64
 	previous       history.Content
 }
@@ -61,7 +62,7 @@ func (b *batch) getKey() string { return strconv.FormatUint(b.id, 10) }
 
 // startAppend records the append in the history, and then calls done.
 func (w *workload) startAppend(ctx context.Context, g *group, b *batch, done client.AppendCallback) {
-	var options []client.AppendOption
+	options := []client.AppendOption{client.WithJobID(b.jobID)}
 	if b.isKeyed {
 		options = append(options, client.WithKey(b.getKey()))
 	}
