@@ -50,10 +50,19 @@ The node still linked to the target itself:
 | First link | 0 | 60 ms | 71 ms |
 | Second link | 512 MiB | 270 ms | 77 ms |
 
-End-to-end goodput with a consumer on every node has not been measured.
+Then 48 files of 32 MiB were imported into 12 groups at 100 MiB/s, while a consumer for each of the 3 nodes subscribed to all groups and saved
+every record durably. The counts are those of `/proc/PID/io` for all processes, and of the loopback device of a private network
+namespace. Three alternating runs each, on a busy machine:
+
+| Per imported byte | Written | Sent | Read | CPU s/GiB | From the acknowledgement to the last consumer: median, and maximum |
+|---|---|---|---|---|---|
+| a8ff57eb, downloading | 6.00 | 6.01 | 3.00 | 25.2, 20.4, 16.6 | 135, 193, 423 ms; 190, 801, 732 ms |
+| Linking | 3.00 | 3.01 | 0.00 | 5.8, 7.1, 6.1 | 6, 9, 31 ms; 30, 28, 157 ms |
+
+The CPU times also include every other change since a8ff57eb. The highest goodput inside the latency bound has not been measured with linking consumers:
+`bench --consumers` downloads.
 
 ## What remains
 
 - A consumer that restores the write permission and removes its link has erased both signs of the export. The next link is then unverified,
   and only a read or the scrub finds an alteration.
-- A copy is downloaded from the leader, even if the local replica has the record.

@@ -17,6 +17,7 @@ import (
 const jobImporterCount = 4
 
 // injectJobStop pauses or cancels a running job while the target fails. Once that has succeeded, no leader may accept a new record of the job.
+// A second fault could elect the target before it has reached the meta leader, which that guarantee excludes.
 func (i *faultInjection) injectJobStop(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*livenessTimeout)
 	defer cancel()

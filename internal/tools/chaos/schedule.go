@@ -69,7 +69,7 @@ var faults = []fault{
 	{name: "lag", weight: 1, inject: (*faultInjection).injectLag, isExclusive: true},
 	{name: "snapshot", weight: 2, inject: (*faultInjection).injectSnapshot, isCrash: true, isExclusive: true},
 	{name: "link-crash", weight: 1, inject: (*faultInjection).injectLinkCrash, isCrash: true},
-	{name: "job-stop", weight: 1, inject: (*faultInjection).injectJobStop},
+	{name: "job-stop", weight: 1, inject: (*faultInjection).injectJobStop, isExclusive: true},
 	{name: "takeover-foreign", weight: 1, inject: (*faultInjection).injectForeignTakeover, isCrash: true},
 	{name: "takeover-empty", weight: 1, inject: (*faultInjection).injectEmptyTakeover, isCrash: true, isDamaging: true},
 	{name: "clock-jump", weight: 2, inject: (*faultInjection).injectClockJump, isExclusive: true},
