@@ -11,10 +11,12 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // This test fails if the log's commits or the leader's writes are disconnected from the scheduler.
 func TestLateSmallWritesLowerTheBoundsOfLeaderAndFollowers(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()

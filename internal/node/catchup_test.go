@@ -17,6 +17,7 @@ import (
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // checkpointDelay lets a sweep checkpoint every replica, so that a restart reads no earlier entry into a cache.
@@ -71,6 +72,7 @@ func (c *testCluster) missRecords(groups []testGroup, records [][]byte) {
 }
 
 func TestCatchUpReadsNothingOnAWorkerAndBoundsTheBytesInFlight(t *testing.T) {
+	slow.SkipIfShort(t)
 	const groupCount, recordBytes = 8, 16 << 10
 	var reads readCounter
 	budget, err := memory.NewBudget(memory.MinBudgetBytes)
@@ -113,6 +115,7 @@ func TestCatchUpReadsNothingOnAWorkerAndBoundsTheBytesInFlight(t *testing.T) {
 }
 
 func TestKeyLookupsAndTruncationsReadNothingOnAWorker(t *testing.T) {
+	slow.SkipIfShort(t)
 	const recordCount, keyCount, recordBytes = 300, 2000, 1000
 	var reads readCounter
 	runCluster(t, func(t *testing.T, c *testCluster) {

@@ -10,6 +10,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/health"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // checkVerdictWithSideWriteFault returns an error if a group that commits counts as unavailable while all side writes get errorName.
@@ -112,6 +113,7 @@ func TestHungRecordLookupEnds(t *testing.T) {
 }
 
 func TestManyLeadersOverQuotaHandOver(t *testing.T) {
+	slow.SkipIfShort(t)
 	runClusterOfSize(t, 5, func(t *testing.T, c *testCluster) {
 		for _, impaired := range c.nodes[:3] {
 			g := c.createGroupOn([]*testNode{impaired, c.nodes[3], c.nodes[4]})

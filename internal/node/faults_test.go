@@ -11,9 +11,11 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func TestFirstImportSurvivesPowerLossOfAllNodes(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(8) {
 		runCluster(t, func(t *testing.T, c *testCluster) {
@@ -41,6 +43,7 @@ func TestFirstImportSurvivesPowerLossOfAllNodes(t *testing.T) {
 }
 
 func TestTruncationFreesSpaceWithoutFurtherTraffic(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const inlineCount, inlineBytes = 80, 200 << 10
@@ -70,6 +73,7 @@ func measureHeapBytes() int64 {
 }
 
 func TestStalledFollowerCostsBoundedMemory(t *testing.T) {
+	slow.SkipIfShort(t)
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const groupCount, warmUpCount, recordCount, recordBytes = 8, 2, 4, 4 << 20
 		var groups []testGroup
@@ -160,6 +164,7 @@ func checkFullDiskRecovery(t *testing.T, c *testCluster, takeRemainingSpace func
 }
 
 func TestRestartAndTruncateAtDiskLimit(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		checkFullDiskRecovery(t, c, func(n *testNode) { n.options.MaxDiskBytes = int64(n.GetStatus().DiskUsedBytes) })

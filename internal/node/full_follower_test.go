@@ -12,10 +12,12 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // I15: the snapshot has more keys than a full store fetches, and its base is beyond the follower's log.
 func TestExhaustedFollowerRecoversByATruncationBeyondItsLog(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const missedKeyCount = 3000

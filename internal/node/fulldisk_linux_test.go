@@ -14,6 +14,7 @@ import (
 	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func mountSmallFileSystem(t *testing.T, mountPoint string) {
@@ -51,6 +52,7 @@ func TestRestartAndTruncateOnFullFileSystem(t *testing.T) {
 }
 
 func TestStartAndTruncateOnFullFileSystemWithLargeWAL(t *testing.T) {
+	slow.SkipIfShort(t)
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const recordCount = 200
 		g := c.createGroup()

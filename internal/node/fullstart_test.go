@@ -93,6 +93,7 @@ func (n *testNode) compactMainStore() {
 func withSmallMemTables(n *testNode) { n.options.MaxDiskBytes = 128 << 20 }
 
 func TestStartAndTruncateWithLargestWALAtEachFreeSpace(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipLargeDataInRaceBuild(t)
 	const recordCount = 50
 	for _, freeBytes := range []int64{0, 1 << 20, 6 << 20, 16 << 20} {

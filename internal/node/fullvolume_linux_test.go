@@ -38,6 +38,7 @@ func (n *testNode) takeAllInodes() {
 
 // I15: the smallest side files use up the inodes long before the bytes.
 func TestRestartAndTruncateWithoutFreeInodes(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, takeRemainingInodes := range map[string]func(*testNode){"by side files": func(*testNode) {}, "by another program": (*testNode).takeAllInodes} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(t *testing.T, c *testCluster) {
@@ -107,6 +108,7 @@ func (n *testNode) takeAllBlocks() {
 
 // XFS needs free blocks to create an empty file, and Btrfs to overwrite one.
 func TestRepeatedStartsOnAVolumeThatAnotherProgramKeepsFull(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, fileSystem := range []string{"ext4", "xfs", "btrfs"} {
 		t.Run(fileSystem, func(t *testing.T) {
 			t.Parallel()

@@ -113,6 +113,7 @@ func TestRerunSucceedsOnFullDisks(t *testing.T) {
 }
 
 func TestRenewalSurvivesRecoveryAndSlowRestore(t *testing.T) {
+	slow.SkipIfShort(t)
 	var keys [][]byte
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()

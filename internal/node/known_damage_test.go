@@ -39,6 +39,7 @@ func TestRebuildPassesARecordWithoutAnIntactCopy(t *testing.T) {
 }
 
 func TestRebuildPassesASideFileWithoutAnIntactCopy(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, data := createGroupWithPayload(c)
@@ -78,6 +79,7 @@ func TestTwoAlteredBytesOfTheManifestLoseNoStore(t *testing.T) {
 
 // The followers start on the same bytes whether they have never stored the last entry, or have acknowledged it and were rolled back.
 func TestRebootedGroupElectsWithoutTheOnlyCopyOfItsLastSideFile(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, records := c.createAppliedGroup(1)

@@ -121,6 +121,7 @@ func TestLeaderWhoseSegmentReadsHangAnswersAndHandsOver(t *testing.T) {
 }
 
 func TestSegmentReadsThatHangOnAllNodesStopNoAppend(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, _ := c.createColdGroup()

@@ -13,6 +13,7 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func newClusterOfSize(t *testing.T, nodeCount int) *testCluster {
@@ -89,6 +90,7 @@ func TestAlteredLastFrameLosesNoAcknowledgedRecordOfFiveVoters(t *testing.T) {
 }
 
 func TestElectionAfterTornFramesOnAllNodesEndsInTime(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, test := range []struct {
 		voterCount, startedCount int
 		timeout                  time.Duration

@@ -14,6 +14,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // readLastSegment requires that the last segment holds record.
@@ -99,6 +100,7 @@ func TestUnreadableLastFrameLosesNoAcknowledgedRecord(t *testing.T) {
 
 // Only the leader has the record intact (I13).
 func TestAlteredLastFrameLosesNoAcknowledgedRecord(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, damage := range logEndDamages {
 		for _, leaderDelay := range []time.Duration{0, time.Minute} {
 			t.Run(fmt.Sprint(name, " ", leaderDelay), func(t *testing.T) {

@@ -173,6 +173,7 @@ func TestCleanStopOfFormat3NeedsNoConfirmation(t *testing.T) {
 }
 
 func TestCleanStopOfFormat3IsNoProofForADoubtfulStore(t *testing.T) {
+	slow.SkipIfShort(t)
 	for name, stop := range map[string]func(*testNode){
 		// Release 9e0eb49 saved the handshakes before the copy had caught up.
 		"confirmed copy": func(n *testNode) {

@@ -15,6 +15,7 @@ import (
 	"github.com/milvale/sidelog/internal/replica/raftgroup"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // stageWithMissingFile stages data on leader, and removes the staged file of follower.
@@ -40,6 +41,7 @@ func (n *testNode) removeSideFiles(suffix string) (removedCount int) {
 }
 
 func TestNodeSurvivesARepairBacklogAheadOfAFileMissingAtItsLink(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const backlogCount = 32
@@ -87,6 +89,7 @@ func TestNodeSurvivesTheTruncationOfAFileMissingAtItsLink(t *testing.T) {
 }
 
 func TestNodeSurvivesASlowRepairOfAFileMissingAtItsLink(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, follower := c.createGroup(), c.nodes[2]
@@ -110,6 +113,7 @@ func TestNodeSurvivesASlowRepairOfAFileMissingAtItsLink(t *testing.T) {
 }
 
 func TestFileMissingAtItsLinkCountsForNoMajority(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for _, hasCrash := range []bool{false, true} {
 		runCluster(t, func(t *testing.T, c *testCluster) {

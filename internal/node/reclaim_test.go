@@ -68,6 +68,7 @@ func TestTruncatedBytesAreFreedUnderLightTraffic(t *testing.T) {
 }
 
 func TestTruncatedBytesAreFreedAfterARestart(t *testing.T) {
+	slow.SkipIfShort(t)
 	const maxDiskBytes = 96 << 20
 	runOnSmallDisks(t, maxDiskBytes, func(t *testing.T, n *testNode) {
 		const recordCount = 120

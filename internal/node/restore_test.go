@@ -168,6 +168,7 @@ func TestPartialRestoreIsDetectedAndLosesNothing(t *testing.T) {
 }
 
 func TestCrashesAndAttributeChangesNeedNoConfirmation(t *testing.T) {
+	slow.SkipIfShort(t)
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]
 		storeID := n.StoreID()

@@ -13,6 +13,7 @@ import (
 	"github.com/milvale/sidelog/internal/importer"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // importLog is a key table in memory, and all records of each job.
@@ -143,6 +144,7 @@ func hasUncheckedCandidate(request importer.Request, records []importer.Record) 
 }
 
 func TestCollectedRecordsGiveTheVerdictOfAllRecords(t *testing.T) {
+	slow.SkipIfShort(t)
 	for seed := range uint64(2000) {
 		random, log := rand.New(rand.NewPCG(seed, 1)), newImportLog()
 		for step := range 25 {

@@ -21,6 +21,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/payloadconn"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // payloadDialer counts the bytes of a Go client's payload connections, and can fail them.
@@ -105,6 +106,7 @@ func (c *testCluster) waitForPayloadConnections(expectedCount string, addresses 
 }
 
 func TestGoClientMovesDataOnPayloadConnections(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	data := generateBytes(1, 9<<20+5)
 	for name, config := range map[string]Config{"Plaintext": {}, "TLS": {CertDirectory: createCertificates(t).OutputDirectory}} {

@@ -17,6 +17,7 @@ import (
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func TestPausedUploadsKeepOnlyTheSpaceThatTheyHaveWritten(t *testing.T) {
@@ -112,6 +113,7 @@ func TestManySilentUploadsDelayAnotherOnceOnASaturatedNetwork(t *testing.T) {
 }
 
 func TestSmallUploadsDoNotEndASeriesOfSilentLargeOnes(t *testing.T) {
+	slow.SkipIfShort(t)
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		const roundCount = 12
 		c.network.SetBandwidth("host1", 20*mib)

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/testing/memnet"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func TestBulkConnectionsArePooledAndExpire(t *testing.T) {
@@ -136,6 +137,7 @@ func openProbe(t *testing.T, network *memnet.Network) func() time.Duration {
 
 // The link and the clock are simulated, so the figures do not depend on the machine.
 func TestPacerFillsALinkWithoutQueueing(t *testing.T) {
+	slow.SkipIfShort(t)
 	for _, link := range []struct {
 		mibPerSecond int64
 		span         time.Duration

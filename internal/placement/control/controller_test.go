@@ -12,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func TestNewClusterUnderZipfLoadMovesNothing(t *testing.T) {
@@ -275,6 +276,7 @@ func TestDrainIsPendingUntilTheNodeReportsIt(t *testing.T) {
 }
 
 func TestConvergesAfterRandomFaults(t *testing.T) {
+	slow.SkipIfShort(t)
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			s := newSimulation(t, seed, 6+int(seed%7))

@@ -12,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func (n *simulatedNode) updateDiskUse() {
@@ -56,6 +57,7 @@ func (s *simulation) requireNoActions(duration time.Duration) {
 }
 
 func TestUnequalDisksFillEvenly(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	s := newDiskSimulation(t, slices.Repeat([]uint64{100, 200, 400}, 4)...)
 	groupIDs := s.createGroups(600)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // newZipfSimulation returns a balanced cluster, and its groups with the hottest first.
@@ -81,6 +82,7 @@ func TestOneDegradedNodeMovesEachLeadershipAtMostTwice(t *testing.T) {
 }
 
 func TestLargeClusterSettlesWithDeadSlowAndFullNodesAtOnce(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	s, groupIDs := newZipfSimulation(t, 1, 300, 20000)
 	var faultyNodes []*simulatedNode

@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // The rules for counts, zones, disks, records and bytes must not undo each other's moves.
 func TestBalancingEndsUnderAnyConstantLoad(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

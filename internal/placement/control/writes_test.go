@@ -13,6 +13,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 func (s *simulation) setRecordRate(groupID, rate uint64) {
@@ -76,6 +77,7 @@ func TestBriefWriteBurstMovesNoLeader(t *testing.T) {
 }
 
 func TestZipfWritesSpreadWithoutOscillation(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for _, nodeCount := range []int{30, 300} {
 		t.Run(fmt.Sprint(nodeCount), func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 var (
@@ -349,6 +350,7 @@ func (c *pairedCluster) checkRecovery() {
 
 // TestRandomSchedulesMatchTheOracle runs clusters of this package alone for even seeds, and mixed with the library for odd ones.
 func TestRandomSchedulesMatchTheOracle(t *testing.T) {
+	slow.SkipIfShort(t)
 	var mutex sync.Mutex
 	totals := map[string]int{}
 	t.Cleanup(func() {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 const longLogEntryCount = 30_000
@@ -41,6 +42,7 @@ func startNodeWithLongLog(t *testing.T, format string) (*testNode, faultfs.BadBl
 }
 
 func TestDamagedIndexBlockFailsOnlyItsReads(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, format := range []string{"format1", "format2"} {

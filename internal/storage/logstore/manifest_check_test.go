@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // manifestFixture is a store in which each synced key has a WAL and a table of its own.
@@ -104,6 +105,7 @@ func runManifestHistories(t *testing.T, test func(*manifestFixture)) {
 }
 
 func TestAlteredManifestLosesNoCommitSilently(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	runManifestHistories(t, func(f *manifestFixture) {
 		fs, path, content := f.copyFiles()
@@ -193,6 +195,7 @@ func TestTornManifestEditOfSeveralBlocksLosesNoStore(t *testing.T) {
 
 // Each start follows a power loss or keeps the page cache, and may end with an I/O error.
 func TestManifestCheckAcceptsEveryCrashImage(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	skipEnumerationInRaceBuild(t)
 	for seed := range uint64(3 * *imagesPerCrashPoint) {

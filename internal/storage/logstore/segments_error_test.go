@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // segmentLifeCycle creates, rewrites, reuses and removes segments.
@@ -65,6 +66,7 @@ func (n *testNode) adoptRecoveredState() {
 // After each error the process restarts without a power loss, so it can still read what a failed
 // sync has lost. Whatever it then builds on must survive a power loss.
 func TestErrorAtEveryOperationOnSegments(t *testing.T) {
+	slow.SkipIfShort(t)
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, rule := range []faultfs.Rule{

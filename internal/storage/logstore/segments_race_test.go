@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 // runUntilCanceled repeats step on its own goroutine.
@@ -44,6 +45,7 @@ func generateInlineCommand(random *rand.Rand, n *testNode) string {
 // Checkpoints, rewrites, reuse of segments and recounts run at any moment of a history that
 // starts in format 1. Each recount must see one commit whole, and each crash an acknowledged state.
 func TestMaintenanceAndRecountsRaceWithCommits(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(*modelSeedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 var seedCount = flag.Int("seed-count", 8, "number of random histories to compare with the model")
@@ -45,6 +46,7 @@ func (l *testLog) commitRandomFrame(random *rand.Rand) {
 }
 
 func TestRandomHistoriesMatchModel(t *testing.T) {
+	slow.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
 var seedCount = flag.Uint("seed-count", 20, "number of seeds for the ownership property test")
@@ -170,6 +171,7 @@ func (m *ownershipModel) checkRecovery(seed uint64) {
 }
 
 func TestOwnershipUnderConcurrencyAndPowerLoss(t *testing.T) {
+	slow.SkipIfShort(t)
 	for seed := range uint64(*seedCount) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runWithFixture(t, func(t *testing.T, f *fixture) { runOwnershipSeed(t, newOwnershipModel(f), seed) })
