@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -33,12 +34,13 @@ func makeDescriptor(voterCount int) *pb.Descriptor {
 // testMember is replica 1, by default of three voters, and its own Owner. Its log starts after index 1 of term 1.
 type testMember struct {
 	Group
-	t            *testing.T
-	sent         []Envelope
-	submitted    []*logstore.Write
-	appliedIndex uint64
-	readIndexes  []uint64
-	logText      bytes.Buffer
+	t                *testing.T
+	sent             []Envelope
+	submitted        []*logstore.Write
+	appliedIndex     uint64
+	damagedReadCount int
+	readIndexes      []uint64
+	logText          bytes.Buffer
 }
 
 func (m *testMember) Send(e *Envelope) {
@@ -66,16 +68,22 @@ func (m *testMember) CheckStorage(err error) {
 }
 
 func (m *testMember) CheckRead(err error) bool {
+	if errors.Is(err, logstore.ErrDamaged) {
+		m.damagedReadCount++
+		return false
+	}
 	m.CheckStorage(err)
 	return true
 }
 
-func startMember(t *testing.T) *testMember { return startMemberOf(t, makeDescriptor(3)) }
+func startMember(t *testing.T) *testMember {
+	return startMemberOf(t, makeDescriptor(3), new(logstore.Store))
+}
 
-func startMemberOf(t *testing.T, descriptor *pb.Descriptor) *testMember {
+// startMemberOf reads store, which need not be open, only for evicted entries. It never writes to it.
+func startMemberOf(t *testing.T, descriptor *pb.Descriptor, store *logstore.Store) *testMember {
 	m := &testMember{t: t, appliedIndex: 1}
-	// No entry is evicted, so the log never reads its store.
-	log := new(logstore.Store).NewLog(2, 1)
+	log := store.NewLog(2, 1)
 	log.Restore(logstore.Position{Index: 1, Term: 1}, &pb.Checkpoint{})
 	log.SetHardState(1, 0, 1)
 	m.Init(&Shared{Logger: slog.New(slog.NewTextHandler(&m.logText, nil))}, m, log, descriptor, 1)

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
 func TestMembershipChangeWaitsForAnAppliedEntryOfTheTermAndForThePreviousChange(t *testing.T) {
@@ -32,7 +33,7 @@ func TestEntryIsStoredWithTheCommitIndexOfItsAppend(t *testing.T) {
 func TestOnlyVoterElectsCommitsAndReadsAlone(t *testing.T) {
 	descriptor := makeDescriptor(2)
 	descriptor.Members[1].Learner = true
-	m := startMemberOf(t, descriptor)
+	m := startMemberOf(t, descriptor, new(logstore.Store))
 	m.Campaign()
 	for m.HandleReady() {
 	}
@@ -61,7 +62,7 @@ func TestMalformedMembershipChangeIsRejected(t *testing.T) {
 func TestVoteOfALearnerIsNotCounted(t *testing.T) {
 	descriptor := makeDescriptor(4)
 	descriptor.Members[3].Learner = true
-	m := startMemberOf(t, descriptor)
+	m := startMemberOf(t, descriptor, new(logstore.Store))
 	m.Campaign()
 	m.exchange(Envelope{Kind: KindPreVoteResponse, From: 2, Term: 2})
 	m.exchange(Envelope{Kind: KindVoteResponse, From: 4, Term: 2})

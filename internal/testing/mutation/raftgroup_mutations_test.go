@@ -72,6 +72,8 @@ var raftGroupMutations = []mutation{
 	newRaftGroupMutation("only-applied-entries-withheld", "replication.go", "min(g.log.GetFirstCachedIndex()-1, g.appliedIndex)", "g.log.GetFirstCachedIndex() - 1",
 		newRaftGroupTest("TestUnappliedEntriesAreNeverWithheld")),
 	newRaftGroupMutation("no-read-on-worker", "replication.go", "f.next > g.GetLastEvictedIndex()", "true", catchUpBounds),
+	newRaftGroupMutation("damaged-entry-pauses", "replication.go", "if !isIntact {", "if !isIntact && false {",
+		newRaftGroupTest("TestLeaderReadsADamagedEntryOncePerHeartbeatAndSendsItAfterItsRepair")),
 	newRaftGroupMutation("window", "progress.go", "f.window.add(f.next-1, max(sizeBytes, minAppendBytes))", "", newRaftGroupTest("TestUnacknowledgedAppendsAreBounded")),
 
 	// Commit indexes
