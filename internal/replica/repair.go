@@ -31,7 +31,7 @@ func (s *Set) DescribeCopies(copies *pb.EntryCopies, firstIndex uint64) *api.Err
 func (s *Set) AdmitCopies(fromStore uint64, copies *pb.EntryCopies, done func(isAdmitted bool)) {
 	isAdmitted := false
 	s.runOnReplica(copies.GroupId, func(r *replica) {
-		if !r.checkConfirmed() || !r.enterTerm(copies.Term) {
+		if !r.updateVoteBound() || !r.enterTerm(copies.Term) {
 			return
 		}
 		if copies.Snapshot != nil {

@@ -51,7 +51,7 @@ func (r *replica) recordStoppedConfiguration() {
 }
 
 // isCoveredByStopProof reports whether the replica has forgotten nothing. It needs c.descriptor.
-func (s *Set) isCoveredByStopProof(c *confirmation) bool {
+func (s *Set) isCoveredByStopProof(c *voteRestriction) bool {
 	if c.stoppedIndex == 0 || c.stoppedIndex != c.descriptor.Index || !s.StopProof.IsProved() {
 		return false
 	}
@@ -71,7 +71,7 @@ func (s *Set) isCoveredByStopProof(c *confirmation) bool {
 
 // isSeenByQuorum reports whether a quorum of the other voters of descriptor has reported, or the replica is no voter.
 // The second proof needs that, because it is how such a start meets the witnesses of a stop that its image lacks.
-func (s *Set) isSeenByQuorum(c *confirmation, descriptor *pb.Descriptor) bool {
+func (s *Set) isSeenByQuorum(c *voteRestriction, descriptor *pb.Descriptor) bool {
 	if own := descriptor.FindReplica(c.replicaID); own == nil || own.Learner {
 		return true
 	}
