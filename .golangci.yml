@@ -8,6 +8,7 @@ linters:
     - copyloopvar
     - depguard
     - errorlint
+    - forbidigo
     - misspell
     - nilnesserr
     - unconvert
@@ -31,7 +32,14 @@ linters:
           deny:
             - pkg: github.com/milvale/sidelog/internal/tools
               desc: only package cli links the tools into the binary
+    forbidigo:
+      forbid:
+        - pattern: ^t\.Parallel$
+          msg: use devtest.RunInParallel, so that the packages under test/ share one -parallel limit
   exclusions:
+    rules:
+      - path-except: ^test/
+        linters: [forbidigo]
     generated: strict
     presets:
       - std-error-handling
