@@ -80,3 +80,11 @@ I do not know the cause of the one p99 of 35 ms; that run's median and CPU time 
 | Heap of an idle replica that has taken one write: bytes; objects; scanned bytes | 4,155; 30.4; 3,703 | 2,595; 5.9; 2,429 |
 
 The remaining allocations are the entry's data, its decoded form in each log, and the benchmark's own requests and frames. The figures include the change of `logstore.RaftEntry` from the library's type to a value.
+
+On real nodes with 100,000 groups and 40,000 uniform writes a second, `GODEBUG=gctrace=1` gave these ranges over the last two collections of three nodes. It is one run of each on a busy
+machine, where the library's run fell behind, so its heap also holds queued writes. The live heap includes the catalog and all caches.
+
+| | Library | Core |
+|---|---|---|
+| Live heap of a node | 643 to 903 MB | 410 to 518 MB |
+| CPU time of one collection's marking | 1.8 to 5.9 s | 1.0 to 1.6 s |
