@@ -161,4 +161,5 @@ time. The [manual](../README.md#documentation) describes the present.
 - [Four tests that failed rarely](design/rare-failures.md)
 - [One driver and one checker for the test harnesses](design/test-harnesses.md)
 - [Ports and process lifetime of local clusters](design/local-clusters.md)
+- [Tests by subject, under one limit on parallelism](design/tests-by-subject.md)
 - [Review: one append and one import, guided by the architecture page](design/architecture-review.md)
