@@ -88,3 +88,5 @@ machine, where the library's run fell behind, so its heap also holds queued writ
 |---|---|---|
 | Live heap of a node | 643 to 903 MB | 410 to 518 MB |
 | CPU time of one collection's marking | 1.8 to 5.9 s | 1.0 to 1.6 s |
+
+The p99 with 200,000 groups was not timed for this change alone, because the CPU time had already decided it.
