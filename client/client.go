@@ -73,11 +73,9 @@ type Client struct {
 	budget   *budget
 	// bulkBudget limits the bulk appends in budget.
 	bulkBudget *budget
-	// sessionCount is the number of open append streams.
-	sessionCount atomic.Int64
-	pacer        wakeup.Pacer
-	sweeper      sweeper
-	resolver     resolver
+	pacer      wakeup.Pacer
+	sweeper    sweeper
+	resolver   resolver
 	// probeSlots bounds the concurrent leader probes.
 	probeSlots chan struct{}
 	clusterID  atomic.Uint64

@@ -219,8 +219,6 @@ func (s *appendSession) send(message *outgoingMessage) {
 
 func (s *appendSession) runReceiver() {
 	defer s.cancel()
-	s.node.client.sessionCount.Add(1)
-	defer s.node.client.sessionCount.Add(-1)
 	var senders []*pipeline
 	var due completions
 	for {

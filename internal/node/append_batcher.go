@@ -18,14 +18,18 @@ const (
 	minPacedAppendCount = 12
 	// maxHeldBytes is the size of a batch that would gain nothing by growing.
 	maxHeldBytes = 128 << 10
+	// minDeferringStoreCount is the number of stores, this one and its peers, from which a tick defers the next rounds.
+	minDeferringStoreCount = 6
 )
 
 // appendBatcher passes the appends of a busy node to the workers once per appendPeriod. A batch shares its turns, one frame per
 // peer, one commit on each node and the acknowledgements, so no later step of a write needs to wait for a tick.
 // Ticks follow the wall clock, so a node also commits the batches of several leaders together.
 type appendBatcher struct {
-	workers workerList
-	pacer   wakeup.Pacer
+	workers  workerList
+	pool     *workerPool
+	registry *registry
+	pacer    wakeup.Pacer
 	// unansweredCount is the number of appends that the workers have. Append.Done must decrement it.
 	unansweredCount atomic.Int64
 
@@ -36,9 +40,9 @@ type appendBatcher struct {
 	timer     *time.Timer
 }
 
-func newAppendBatcher(workers workerList) *appendBatcher {
-	b := &appendBatcher{workers: workers, held: make([][]task, len(workers))}
-	b.timer = time.AfterFunc(time.Hour, b.postBatch)
+func newAppendBatcher(workers workerList, pool *workerPool, registry *registry) *appendBatcher {
+	b := &appendBatcher{workers: workers, pool: pool, registry: registry, held: make([][]task, len(workers))}
+	b.timer = time.AfterFunc(time.Hour, b.handleTick)
 	b.timer.Stop()
 	return b
 }
@@ -57,6 +61,13 @@ func (b *appendBatcher) addAppend(request *replica.Append) {
 	if isDue {
 		b.postBatch()
 	}
+}
+
+func (b *appendBatcher) handleTick() {
+	if b.registry.countStores() >= minDeferringStoreCount {
+		b.pool.deferRounds(2 * appendPeriod)
+	}
+	b.postBatch()
 }
 
 func (b *appendBatcher) postBatch() {

@@ -37,7 +37,7 @@ func (h workerHost) Send(storeID uint64, envelope *replica.Envelope) {
 	}
 	if len(*frame) >= targetFrameBytes {
 		h.flushFrame(storeID, frame)
-		h.node.flushOutbox()
+		h.node.flushOutbox(true)
 	}
 }
 

@@ -32,17 +32,18 @@ func (o *outbox) addFrame(storeID uint64, data []byte) {
 }
 
 // flushOutbox submits and sends under the mutex, which keeps each worker's writes and frames in order.
-func (n *Node) flushOutbox() {
+func (n *Node) flushOutbox(includesWrites bool) {
 	o := &n.outbox
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if len(o.writes) > 0 {
+	if includesWrites && len(o.writes) > 0 {
 		n.writer.Submit(o.writes...)
+		o.writes = slices.Delete(o.writes, 0, len(o.writes))
 	}
 	if !n.confirmation.cleanStop.AwaitsRevocation() {
 		for _, frame := range o.frames {
 			n.transport.Send(frame.storeID, frame.data)
 		}
 	}
-	o.writes, o.frames = slices.Delete(o.writes, 0, len(o.writes)), slices.Delete(o.frames, 0, len(o.frames))
+	o.frames = slices.Delete(o.frames, 0, len(o.frames))
 }

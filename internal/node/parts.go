@@ -50,7 +50,7 @@ func (n *Node) createRequestParts() {
 	n.appender = &appender{
 		lifecycle: n.lifecycle, maxRecordBytes: n.config.MaxRecordBytes, cluster: n.clusterRecord, registry: n.registry, workers: n.workers,
 		scheduler: n.scheduler, files: n.files, transfer: n.transfer, visitKeys: n.VisitKeys, appendQueue: newAppendQueue(n.scheduler, n.config.Memory),
-		checkProgress: n.CheckProgress, jobs: n.jobs, batcher: newAppendBatcher(n.workers), returnedChunks: sidestore.NewChunkPool(returnedChunkCount * sidestore.ChunkBytes),
+		checkProgress: n.CheckProgress, jobs: n.jobs, batcher: newAppendBatcher(n.workers, &n.pool, n.registry), returnedChunks: sidestore.NewChunkPool(returnedChunkCount * sidestore.ChunkBytes),
 	}
 	n.recordReader = &recordReader{
 		lifecycle: n.lifecycle, registry: n.registry, workers: n.workers, reader: n.reader, files: n.files,

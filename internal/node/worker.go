@@ -86,9 +86,9 @@ func (w *worker) post(tasks ...task) bool {
 	}
 	w.inbox = append(w.inbox, tasks...)
 	if tasks[0].isLong {
-		w.scheduleLocked(goroutineCost)
+		w.scheduleLocked(goroutineCost, false)
 	} else {
-		w.scheduleLocked(int64(len(tasks)))
+		w.scheduleLocked(int64(len(tasks)), false)
 	}
 	return true
 }
@@ -111,7 +111,7 @@ func (w *worker) postDurableWrites(writes []*logstore.Write) {
 	for _, write := range writes {
 		w.inbox = append(w.inbox, task{write: write})
 	}
-	w.scheduleLocked(int64(len(writes)))
+	w.scheduleLocked(int64(len(writes)), true)
 }
 
 func (w *worker) postTick() {
@@ -122,18 +122,16 @@ func (w *worker) postTick() {
 			w.missedTickCount.Add(1)
 		}
 		w.isTickDue = true
-		w.scheduleLocked(goroutineCost)
+		w.scheduleLocked(goroutineCost, false)
 	}
 }
 
-func (w *worker) scheduleLocked(cost int64) {
-	w.inboxCost += cost
-	if w.isScheduled {
-		w.node.pool.addCost(cost)
-	} else {
-		w.isScheduled = true
-		w.node.pool.addRunnable(w, cost)
+func (w *worker) scheduleLocked(cost int64, isDeferrable bool) {
+	var runnable *worker
+	if w.inboxCost += cost; !w.isScheduled {
+		w.isScheduled, runnable = true, w
 	}
+	w.node.pool.addWork(runnable, cost, isDeferrable)
 }
 
 // reschedule ends the calling goroutine's ownership of w.set, and queues the worker again if it has tasks or a due tick.
@@ -141,7 +139,7 @@ func (w *worker) reschedule() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.isScheduled = w.inboxCost > 0; w.isScheduled {
-		w.node.pool.addRunnable(w, 0)
+		w.node.pool.addWork(w, 0, false)
 	}
 }
 
@@ -155,7 +153,7 @@ func (w *worker) postEnvelopes(fromStore uint64, envelopes []byte, envelopeCount
 	if !w.isStopped {
 		w.inbox = append(w.inbox, task{envelopes: envelopes, fromStore: fromStore})
 		w.inboxBytes += len(envelopes)
-		w.scheduleLocked(envelopeCount + int64(len(envelopes)/bytesPerCost))
+		w.scheduleLocked(envelopeCount+int64(len(envelopes)/bytesPerCost), true)
 	}
 }
 
@@ -248,7 +246,7 @@ func (w *worker) finishTurn() {
 // flushTurn is finishTurn for a worker with more tasks to run. It also flushes the outbox, which the pool would do only after them.
 func (w *worker) flushTurn() {
 	w.finishTurn()
-	w.node.flushOutbox()
+	w.node.flushOutbox(true)
 }
 
 // stopOnStorageError must be deferred. It recovers a replica.StorageError panic and fails the node with it.

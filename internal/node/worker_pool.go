@@ -4,38 +4,45 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-// Work is counted in units of one task or envelope, which take about 5 microseconds each.
+// Work is counted in units of one task or envelope, which take about 2 microseconds each.
 const (
 	// goroutineCost is the pending cost from which waking another thread is cheaper than waiting.
 	goroutineCost = 32
 	// bytesPerCost is the size of envelopes that adds one unit.
 	bytesPerCost = 16 << 10
+	// deferredRoundCost is the pending cost from which a deferred round gains nothing by waiting.
+	deferredRoundCost = 128
 )
 
-// maxPoolDelay is how long a runnable worker, or the outbox, waits for another worker's turn.
-const maxPoolDelay = 2 * time.Millisecond
+// maxPoolDelay is how long a runnable worker, or the outbox, waits for another worker's turn, or for a deferred round.
+const maxPoolDelay = time.Millisecond
 
 // workerPool runs the workers on as few goroutines as their pending work needs. One sync or one
 // packet usually brings a few tasks for each worker. A thread for each would cost more than those
 // tasks, and so would a packet for each worker's output. A cost is only an estimate: one task may
 // read the disk or apply thousands of entries. delayTimer bounds what that adds to other workers.
+//
+// After a tick of the appendBatcher, each peer sends a few envelopes, and each would cause its own round, commit and
+// packets. A node with many peers therefore defers the rounds for envelopes and durable writes until delayTimer expires.
 type workerPool struct {
-	// pendingCost is the work that is queued or running.
-	pendingCost      atomic.Int64
 	unstoppedWorkers sync.WaitGroup
 	// flushOutbox passes on the output of the finished turns.
-	flushOutbox func()
+	flushOutbox func(includesWrites bool)
 	workerCount int
 
 	mutex    sync.Mutex
 	runnable []*worker
+	// pendingCost is the work that is queued or running.
+	pendingCost int64
+	// Rounds are deferred until deferralEndTime. holdsWrites keeps the writes of the tick's round for the next one.
+	deferralEndTime time.Time
+	holdsWrites     bool
 	// runningCount counts the running turns, and roundTurnCount those of the round that have ended.
 	runningCount, roundTurnCount int
 	// busyCount counts the goroutines that are not in idle.
@@ -50,7 +57,7 @@ type workerPool struct {
 }
 
 // start must precede the first call of worker.reschedule.
-func (p *workerPool) start(node *lifecycle, workers workerList, flushOutbox func()) {
+func (p *workerPool) start(node *lifecycle, workers workerList, flushOutbox func(includesWrites bool)) {
 	p.delayTimer, p.flushOutbox, p.workerCount = time.NewTimer(maxPoolDelay), flushOutbox, len(workers)
 	node.background.Go(func() { p.runWorkers(node.ctx, node.storeID, workers) })
 }
@@ -80,8 +87,9 @@ func (p *workerPool) limitPoolDelay(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-p.delayTimer.C:
-			p.handleTimeout()
-			p.flushOutbox()
+			if startsRound := p.handleTimeout(); !startsRound {
+				p.flushOutbox(true)
+			}
 		}
 	}
 }
@@ -91,25 +99,36 @@ func (p *workerPool) runTurns() {
 	signal := make(chan struct{}, 1)
 	p.addGoroutine()
 	for w := p.takeRunnable(signal); w != nil; w = p.takeRunnable(signal) {
-		p.pendingCost.Add(-w.runTurn())
+		cost := w.runTurn()
 		w.reschedule()
-		if p.endTurn() {
-			p.flushOutbox()
+		if endsRound, holdsWrites := p.endTurn(cost); endsRound {
+			p.flushOutbox(!holdsWrites)
 		}
 	}
 }
 
 // endTurn reports whether the turn ends a round: no other turn is running or due, or the round has as many turns as there are workers.
-func (p *workerPool) endTurn() (endsRound bool) {
+func (p *workerPool) endTurn(cost int64) (endsRound, holdsWrites bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.runningCount--
+	p.pendingCost -= cost
 	if p.roundTurnCount++; p.runningCount+len(p.runnable) > 0 && p.roundTurnCount < p.workerCount {
 		p.startTimerLocked()
-		return false
+		return false, false
 	}
-	p.roundTurnCount = 0
-	return true
+	if holdsWrites = p.holdsWrites; holdsWrites {
+		p.startTimerLocked()
+	}
+	p.roundTurnCount, p.holdsWrites = 0, false
+	return true, holdsWrites
+}
+
+// deferRounds precedes the appends of a tick. Their writes then share a commit with the entries that the peers send at the same tick.
+func (p *workerPool) deferRounds(duration time.Duration) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.deferralEndTime, p.holdsWrites = time.Now().Add(duration), true
 }
 
 func (p *workerPool) addGoroutine() {
@@ -118,32 +137,21 @@ func (p *workerPool) addGoroutine() {
 	p.busyCount++
 }
 
-func (p *workerPool) addRunnable(w *worker, cost int64) {
-	p.pendingCost.Add(cost)
+// addWork counts cost, and queues runnable unless that is nil. It adds a goroutine for the runnable workers:
+// at once if pendingCost is at least goroutineCost per busy goroutine and the round is not deferred, otherwise by delayTimer.
+func (p *workerPool) addWork(runnable *worker, cost int64, isDeferrable bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.runnable = append(p.runnable, w)
-	p.wakeLocked()
-}
-
-// addCost adds work for a worker that is runnable or running.
-func (p *workerPool) addCost(cost int64) {
-	if total := p.pendingCost.Add(cost); total/goroutineCost > (total-cost)/goroutineCost {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.wakeLocked()
+	if p.pendingCost += cost; runnable != nil {
+		p.runnable = append(p.runnable, runnable)
 	}
-}
-
-// wakeLocked adds a goroutine for the runnable workers: at once if pendingCost is at least goroutineCost per busy goroutine,
-// otherwise by delayTimer.
-func (p *workerPool) wakeLocked() {
 	switch {
 	case len(p.runnable) == 0:
-	case p.pendingCost.Load() >= p.busyCount*goroutineCost:
-		p.signalIdleLocked()
-	default:
+	case p.pendingCost < p.busyCount*goroutineCost,
+		isDeferrable && p.busyCount == 0 && p.pendingCost < deferredRoundCost && time.Now().Before(p.deferralEndTime):
 		p.startTimerLocked()
+	default:
+		p.signalIdleLocked()
 	}
 }
 
@@ -164,14 +172,17 @@ func (p *workerPool) startTimerLocked() {
 }
 
 // handleTimeout wakes one goroutine, and restarts delayTimer because that goroutine may block too.
-func (p *workerPool) handleTimeout() {
+// It reports whether that goroutine starts a round, whose end flushes the outbox.
+func (p *workerPool) handleTimeout() (startsRound bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.isTimerRunning = false
 	if len(p.runnable) > 0 {
+		startsRound = p.busyCount == 0
 		p.signalIdleLocked()
 		p.startTimerLocked()
 	}
+	return startsRound
 }
 
 // takeRunnable waits for a runnable worker, and returns the one that has waited longest. It returns nil once the pool is closed.
