@@ -54,3 +54,11 @@ func TestRuntimeLimitUsesBudgetOnlyUnderLoad(t *testing.T) {
 	busy.liveBytes = 1 << 30
 	require.Greater(t, chooseRuntimeLimit(1<<30, busy), busy.liveBytes, "a limit below the live heap collects continuously")
 }
+
+func TestBusyNodeLowersItsRuntimeLimitOnlyForTheBudget(t *testing.T) {
+	afterBurst := usage{liveBytes: 800 << 20, scannedBytes: 800 << 20, externalBytes: 128 << 20, recentBytes: 1 << 30, limitBytes: 4 << 30}
+	require.Equal(t, afterBurst.limitBytes, chooseRuntimeLimit(16<<30, afterBurst))
+	require.LessOrEqual(t, chooseRuntimeLimit(4<<30, afterBurst), getAllowedBytes(4<<30, afterBurst))
+	afterBurst.recentBytes = busyBytes
+	require.Less(t, chooseRuntimeLimit(16<<30, afterBurst), int64(3<<30))
+}

@@ -44,6 +44,8 @@ type usage struct {
 	externalBytes int64
 	// recentBytes is about what was allocated in the last collectionInterval.
 	recentBytes int64
+	// limitBytes is the runtime's present soft limit, or 0.
+	limitBytes int64
 }
 
 // TuneCollector sets the runtime's soft memory limit until ctx ends, so that a
@@ -72,6 +74,7 @@ func TuneCollector(ctx context.Context, budget Budget, countReplicas func() int,
 			// Only a collection shows that memory has become free, and an idle node runs none.
 			rechecks.Do(func() { go runtime.GC() })
 		}
+		current.limitBytes = limitBytes
 		nextBytes := chooseRuntimeLimit(budgetBytes, current)
 		if nextBytes+current.externalBytes > budgetBytes {
 			warnings.Do(func() {
@@ -93,6 +96,11 @@ func chooseRuntimeLimit(budgetBytes int64, current usage) int64 {
 	// A collection costs in proportion to the heap with pointers, so the headroom follows that.
 	headroomBytes := max(current.liveBytes/2, 2*min(current.scannedBytes, current.liveBytes), current.recentBytes)
 	preferredBytes := max(idleRSSBytes-current.externalBytes, current.liveBytes+headroomBytes+runtimeOverheadBytes)
+	// A lower limit may lie below the heap with its garbage. The collection then starts with no room
+	// left, so every allocation has to mark and to return pages. Only the budget is worth that stall.
+	if current.recentBytes > max(busyBytes, current.liveBytes/2) {
+		preferredBytes = max(preferredBytes, current.limitBytes)
+	}
 	requiredBytes := current.liveBytes + current.liveBytes/8 + runtimeOverheadBytes
 	return max(min(preferredBytes, getAllowedBytes(budgetBytes, current)), requiredBytes) / limitStepBytes * limitStepBytes
 }
