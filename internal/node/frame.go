@@ -3,8 +3,8 @@ package node
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
+	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/internal/replica"
 )
 
@@ -32,7 +32,7 @@ func (h workerHost) Send(storeID uint64, envelope *replica.Envelope) {
 	*frame = envelope.AppendTo(binary.LittleEndian.AppendUint32(*frame, 0))
 	binary.LittleEndian.PutUint32((*frame)[start:], uint32(len(*frame)-start-envelopeLengthBytes))
 	if start > 0 && len(*frame)-start > maxSharedEnvelopeBytes {
-		h.node.outbox.addFrame(storeID, slices.Clone((*frame)[:start]))
+		h.node.outbox.addFrame(storeID, copyFrame((*frame)[:start]))
 		*frame = (*frame)[start:]
 	}
 	if len(*frame) >= targetFrameBytes {
@@ -53,9 +53,12 @@ func (w *worker) flushFrame(storeID uint64, frame *[]byte) {
 		*frame = nil
 		return
 	}
-	w.node.outbox.addFrame(storeID, slices.Clone(*frame))
+	w.node.outbox.addFrame(storeID, copyFrame(*frame))
 	*frame = (*frame)[:0]
 }
+
+// copyFrame uses a buffer that the transport has recycled.
+func copyFrame(frame []byte) []byte { return append((*codec.Pool{}.Get(len(frame)))[:0], frame...) }
 
 // splitEnvelope returns the first envelope of frame, and its group.
 func splitEnvelope(frame []byte) (groupID uint64, envelope, rest []byte, err error) {

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -61,7 +62,7 @@ func (q *sendQueue) takeBatch(recycled [][]byte) [][]byte {
 	return batch
 }
 
-// finishBatch returns a batch's bytes to the budget.
+// finishBatch returns a batch's bytes to the budget, and its frames to codec.Pool.
 func (q *sendQueue) finishBatch(batch [][]byte, isWritten bool) {
 	if len(batch) == 0 {
 		return
@@ -69,6 +70,7 @@ func (q *sendQueue) finishBatch(batch [][]byte, isWritten bool) {
 	var costBytes int64
 	for _, frame := range batch {
 		costBytes += getFrameCost(frame)
+		codec.Pool{}.Put(&frame)
 	}
 	clear(batch)
 	q.mu.Lock()
