@@ -97,6 +97,7 @@ func (h peerHandler) ReceiveFrame(from uint64, frame []byte) error {
 // receiveEnvelopes handles a run that ReceiveFrame has split before.
 func (w *worker) receiveEnvelopes(from uint64, run []byte) {
 	for len(run) > 0 {
+		w.prefetcher.advance(w.set)
 		_, encoded, rest, _ := splitEnvelope(run)
 		if envelope, _, err := w.decoder.Decode(encoded); err != nil {
 			w.node.config.Logger.Error("dropped a message", "peer", w.node.GetAddress(from), "error", err)

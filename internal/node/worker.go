@@ -45,7 +45,8 @@ type worker struct {
 	// isScheduled means that the worker is loading, runnable or running.
 	isScheduled bool
 
-	tasks []task
+	tasks      []task
+	prefetcher prefetcher
 	// frames and writes collect one turn's output.
 	frames  map[uint64]*[]byte
 	writes  []*logstore.Write
@@ -195,6 +196,7 @@ func (w *worker) runTurn() (cost int64) {
 
 func (w *worker) runInbox() (cost int64) {
 	cost, isTickDue := w.takeInbox(false)
+	w.prefetcher.listGroups(w.tasks)
 	for i := range w.tasks {
 		w.runTask(&w.tasks[i])
 		w.flushTurnIfFull()
@@ -216,9 +218,11 @@ func (w *worker) runTask(t *task) {
 	case t.envelopes != nil:
 		w.receiveEnvelopes(t.fromStore, t.envelopes)
 	case t.write != nil:
+		w.prefetcher.advance(w.set)
 		w.set.CompleteWrite(t.write)
 		t.write.Recycle()
 	case t.append != nil:
+		w.prefetcher.advance(w.set)
 		w.set.Append(t.append)
 	default:
 		t.run(w.set)

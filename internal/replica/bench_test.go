@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -81,12 +82,30 @@ func (h *benchmarkHost) Elected(bool)                        {}
 func (h *benchmarkHost) GetDefaultRetention() *api.Retention { return nil }
 func (h *benchmarkHost) IsDefaultRetentionCurrent() bool     { return true }
 
+func (h *benchmarkHost) prefetch(tasks []benchmarkTask) {
+	groupIDs := make([]uint64, 0, PrefetchCount)
+	for _, task := range tasks {
+		groupID, _ := binary.Uvarint(task.envelope)
+		if task.write != nil {
+			groupID = task.write.GroupID()
+		} else if task.append != nil {
+			groupID = task.append.Target.GroupID
+		}
+		groupIDs = append(groupIDs, groupID)
+	}
+	h.set.Prefetch(groupIDs)
+}
+
 func (h *benchmarkHost) runTurn() {
 	taskCount := len(h.inbox)
-	for _, task := range h.inbox {
+	for index, task := range h.inbox {
+		if index%PrefetchCount == 0 {
+			h.prefetch(h.inbox[index:min(index+PrefetchCount, taskCount)])
+		}
 		switch {
 		case task.write != nil:
 			h.set.CompleteWrite(task.write)
+			task.write.Recycle()
 		case task.append != nil:
 			h.set.Append(task.append)
 		default:

@@ -39,6 +39,9 @@ func (q *scanQueue) resume() {
 			q.remaining, q.isStarted = current.list(), true
 		}
 		for ; len(q.remaining) > 0 && q.visitCount < scanPageCount; q.visitCount++ {
+			if q.visitCount%PrefetchCount == 0 {
+				prefetchReplicas(q.remaining[:min(len(q.remaining), PrefetchCount)])
+			}
 			r := q.remaining[0]
 			q.remaining = q.remaining[1:]
 			current.visit(r)
