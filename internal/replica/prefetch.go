@@ -38,6 +38,9 @@ func prefetchReplicas(replicas []*replica) {
 		sum += loadCacheLines(r)
 	}
 	for _, r := range replicas {
+		if r.raft.HasPendingWrites() {
+			sum++ // The call has loaded its queue.
+		}
 		if r.leader != nil {
 			sum += loadCacheLines(r.leader) + byte(r.raft.GetMatch(0)) // No follower has ID 0, so it visits all.
 		}

@@ -42,6 +42,9 @@ type writeQueue struct {
 	// The first releasedCount messages wait for no write. The last newCount ones wait for the
 	// next SubmitWrite. Each of the others counts in the messageCount of one write.
 	releasedCount, newCount int
+	// These are the first arrays of writes and messages, so that a write usually touches one object.
+	firstWrites   [2]pendingWrite
+	firstMessages [2]heldMessage
 }
 
 func (g *Group) getOrAddQueue() *writeQueue {
@@ -49,6 +52,7 @@ func (g *Group) getOrAddQueue() *writeQueue {
 		g.queue, g.shared.freeQueues = free[len(free)-1], free[:len(free)-1]
 	} else if g.queue == nil {
 		g.queue = &writeQueue{}
+		g.queue.writes, g.queue.messages = g.queue.firstWrites[:0], g.queue.firstMessages[:0]
 	}
 	return g.queue
 }
