@@ -2,11 +2,15 @@ package node
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
+
+// readinessReplicasPerTick spaces the updates, each of which visits all pending replicas while their elections need the workers.
+const readinessReplicasPerTick = 10_000
 
 // CheckCaughtUp fails until the replicas of this start vote and have caught up, so that another node may stop.
 // It never fails again after that, or a fault elsewhere would take a serving node out of its load balancer.
@@ -24,7 +28,10 @@ func (n *Node) startReadinessUpdates(replicaCount int) {
 	n.background.Go(func() {
 		// A call of a worker fails only if the node has stopped.
 		pending, err := queryAllWorkers(n.ctx, n.workers, replica.NewPendingReplicas)
-		for err == nil && n.readiness.Load().PendingCount > 0 && wakeup.Sleep(n.ctx, replica.TickInterval) {
+		for count := replicaCount; err == nil && count > 0; count = n.readiness.Load().PendingCount {
+			if !wakeup.Sleep(n.ctx, replica.TickInterval*time.Duration(1+count/readinessReplicasPerTick)) {
+				return
+			}
 			err = n.updateReadiness(pending)
 		}
 	})

@@ -35,15 +35,18 @@ func DiscardUnknownFields(message proto.Message) {
 // visitMessages visits message and those nested in it. No stored type has a map of messages.
 func visitMessages(message protoreflect.Message, visit func(protoreflect.Message)) {
 	visit(message)
-	for field, value := range message.Range {
-		switch {
-		case field.Message() == nil || field.IsMap():
+	// Range would convert every scalar too, which takes seconds for a large catalog.
+	fields := message.Descriptor().Fields()
+	for fieldIndex := range fields.Len() {
+		switch field := fields.Get(fieldIndex); {
+		case field.Message() == nil || field.IsMap() || !message.Has(field):
 		case field.IsList():
-			for index := range value.List().Len() {
-				visitMessages(value.List().Get(index).Message(), visit)
+			list := message.Get(field).List()
+			for index := range list.Len() {
+				visitMessages(list.Get(index).Message(), visit)
 			}
 		default:
-			visitMessages(value.Message(), visit)
+			visitMessages(message.Get(field).Message(), visit)
 		}
 	}
 }

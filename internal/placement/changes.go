@@ -6,6 +6,7 @@ package placement
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"maps"
 	"time"
 
@@ -30,9 +31,14 @@ type settingKey struct {
 	groupName string
 }
 
+var settingSeed = maphash.MakeSeed()
+
+func (k settingKey) computeHash() uint64 { return maphash.Comparable(settingSeed, k) }
+
 // changeTable holds the catalog version of each setting's last change, if that is after forgottenVersion.
 type changeTable struct {
-	versions                          map[settingKey]uint64
+	// versions is keyed by settingKey.computeHash, which keeps a million entries small. A collision only makes a caller repeat its request.
+	versions                          map[uint64]uint64
 	forgottenVersion, snapshotVersion uint64
 	// versionTimes holds when this node applied each of the latest versions, oldest first.
 	versionTimes []time.Time
@@ -41,25 +47,25 @@ type changeTable struct {
 // recordMutation takes in the mutation that is about to bring committed to version.
 func (t *changeTable) recordMutation(committed *catalog.Catalog, mutation *metapb.Mutation, version uint64) {
 	if t.versions == nil {
-		t.versions = map[settingKey]uint64{}
+		t.versions = map[uint64]uint64{}
 	}
 	if mutation.DefaultRetention != nil {
-		t.versions[settingKey{}] = version
+		t.versions[settingKey{}.computeHash()] = version
 	}
 	if mutation.JobSettings != nil {
-		t.versions[jobSettingsKey] = version
+		t.versions[jobSettingsKey.computeHash()] = version
 	}
 	for _, store := range mutation.Stores {
-		t.versions[settingKey{storeID: store.Id}] = version
+		t.versions[settingKey{storeID: store.Id}.computeHash()] = version
 	}
 	for _, group := range mutation.Groups {
 		if !group.KeepsSettings {
-			t.versions[settingKey{groupName: group.Config.Name}] = version
+			t.versions[settingKey{groupName: group.Config.Name}.computeHash()] = version
 		}
 	}
 	for _, groupID := range mutation.DeletedGroupIds {
 		if group := committed.Groups[groupID]; group != nil {
-			t.versions[settingKey{groupName: group.Config.Name}] = version
+			t.versions[settingKey{groupName: group.Config.Name}.computeHash()] = version
 		}
 	}
 }
@@ -71,12 +77,12 @@ func (t *changeTable) recordSnapshot(version uint64) {
 		return
 	}
 	t.forgottenVersion, t.snapshotVersion = max(t.forgottenVersion, t.snapshotVersion), version
-	maps.DeleteFunc(t.versions, func(_ settingKey, changed uint64) bool { return changed <= t.forgottenVersion })
+	maps.DeleteFunc(t.versions, func(_, changed uint64) bool { return changed <= t.forgottenVersion })
 }
 
 // checkUnchanged refuses a request that names a version before the setting's last change. Version 0 passes.
 func (t *changeTable) checkUnchanged(key settingKey, version uint64) error {
-	changed := max(t.versions[key], t.forgottenVersion)
+	changed := max(t.versions[key.computeHash()], t.forgottenVersion)
 	if version == 0 || changed <= version {
 		return nil
 	}

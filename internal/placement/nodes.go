@@ -98,7 +98,7 @@ func (l *leader) findStoreLostSince(version uint64, address string) (lost *api.N
 		case record.Address != address:
 		case l.pendingRounds[key] > l.committedRound:
 			return nil, errChangePending
-		case record.State == api.NodeState_NODE_STATE_LOST && version != 0 && l.service.changes.versions[key] > version:
+		case record.State == api.NodeState_NODE_STATE_LOST && version != 0 && l.service.changes.versions[key.computeHash()] > version:
 			lost = &api.NodeStatus{StoreId: storeID, Address: address, Zone: record.Zone, State: record.State}
 		}
 	}

@@ -43,7 +43,7 @@ type Readiness struct {
 	Example string
 }
 
-// UpdateReadiness must be called about once per tick until PendingCount is 0.
+// UpdateReadiness must be called every few ticks until PendingCount is 0.
 func (p *PendingReplicas) UpdateReadiness() (readiness Readiness) {
 	for groupID, lag := range p.lags {
 		if r := p.set.replicas[groupID]; r == nil || r.isClosed || r.state.Deleted || r.measureCatchUp(lag) {

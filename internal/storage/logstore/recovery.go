@@ -3,13 +3,19 @@ package logstore
 import (
 	"encoding/binary"
 	"fmt"
+	"runtime"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
+
+// A start reads the last entries of replicasPerLoad replicas on each of up to maxLoadConcurrency goroutines.
+const replicasPerLoad, maxLoadConcurrency = 1024, 8
 
 // maxCachedLastBytes is the largest last entry that stays in memory after recovery.
 const maxCachedLastBytes = 2 << 10
@@ -82,19 +88,20 @@ func assignReferences(replicas []StoredReplica, references []sidestore.Reference
 
 func (s *Store) loadReplicas(reader pebble.Reader) (replicas []StoredReplica, err error) {
 	err = scan(reader, makePrefixBounds(prefixState), func(key, value []byte) error {
-		view, err := s.segments.OpenView(getKeyPart(key, 0), 0)
-		if err != nil {
-			return err
-		}
-		defer view.Close()
-		log, err := s.decodeState(view.GroupID(), value)
-		if err != nil {
-			return err
-		}
+		log, err := s.decodeState(getKeyPart(key, 0), value)
 		replicas = append(replicas, StoredReplica{Log: log})
-		return s.loadLast(log, &view)
+		return err
 	})
 	if err != nil {
+		return nil, err
+	}
+	// The seeks for the last entries are most of a start with many replicas.
+	var loads errgroup.Group
+	loads.SetLimit(min(runtime.GOMAXPROCS(0), maxLoadConcurrency))
+	for chunk := range slices.Chunk(replicas, replicasPerLoad) {
+		loads.Go(func() error { return s.loadLastEntries(chunk) })
+	}
+	if err := loads.Wait(); err != nil {
 		return nil, err
 	}
 	count := 0
@@ -109,6 +116,20 @@ func (s *Store) loadReplicas(reader pebble.Reader) (replicas []StoredReplica, er
 		err = fmt.Errorf("%w: group %d has no checkpoint", ErrDamaged, replicas[count].Log.groupID)
 	}
 	return replicas, err
+}
+
+func (s *Store) loadLastEntries(replicas []StoredReplica) error {
+	for _, replica := range replicas {
+		view, err := s.segments.OpenView(replica.Log.groupID, 0)
+		if err != nil {
+			return err
+		}
+		err = s.loadLast(replica.Log, &view)
+		if view.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // decodeState returns a log that ends at its base.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/segmentlog"
@@ -143,6 +144,9 @@ func (t *Trimmer) listDueGroups() (groupIDs []uint64, dueBytes int64, err error)
 	previous := t.groups
 	t.groups = map[uint64]*trimState{}
 	err = scan(t.store.reader, makePrefixBounds(prefixState), func(key, value []byte) error {
+		if !mayHaveSkippedBytes(value) {
+			return nil
+		}
 		log, err := t.store.decodeState(getKeyPart(key, 0), value)
 		if err != nil || log.state.SkippedBytes < minTrimmedBytes {
 			return err
@@ -188,4 +192,17 @@ func (t *Trimmer) selectTrimmedEntry(ctx context.Context, groupID uint64, snapsh
 	}
 	state.checkedBytes, t.roomBytes = state.skippedBytes, t.roomBytes-int64(len(data))
 	return map[uint64][]byte{entry.Index: append(appendEntryHeader(nil, entry), data...)}, nil
+}
+
+// mayHaveSkippedBytes spares a pass the decoding of most states. It is true for a malformed one.
+func mayHaveSkippedBytes(encodedState []byte) bool {
+	const skippedBytesField = 7 // of pb.LogState
+	for len(encodedState) > 0 {
+		number, _, sizeBytes := protowire.ConsumeField(encodedState)
+		if sizeBytes < 0 || number == skippedBytesField {
+			return true
+		}
+		encodedState = encodedState[sizeBytes:]
+	}
+	return false
 }
