@@ -18,7 +18,7 @@ func (n *Node) createParts() {
 	n.reader = &storeReader{
 		lifecycle: n.lifecycle, store: n.store, files: n.files, clock: n.config.Clock, damagedEntries: n.damagedEntries, limits: newReadLimits(n.config.Memory),
 	}
-	for range n.config.WorkerCount {
+	for range n.config.WorkerCount + 1 {
 		n.workers = append(n.workers, newWorker(n))
 	}
 	n.healthMonitor = &healthMonitor{lifecycle: n.lifecycle, files: n.files, writer: n.writer, workers: n.workers}

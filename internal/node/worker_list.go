@@ -8,14 +8,18 @@ import (
 	"github.com/milvale/sidelog/internal/replica"
 )
 
-// workerList holds the node's workers, and runs the requests of other goroutines on them.
+// workerList holds the node's workers, and runs the requests of other goroutines on them. The last one has only
+// the meta group. Probes, reports and the catalog wait for it, and would time out behind the elections of all other groups.
 type workerList []*worker
 
 func (l workerList) getWorker(groupID uint64) *worker { return l[l.getIndex(groupID)] }
 
 func (l workerList) getIndex(groupID uint64) uint64 {
+	if groupID == replica.MetaGroupID {
+		return uint64(len(l) - 1)
+	}
 	// Placement assigns groups to nodes in regular patterns, so the ID is mixed first.
-	return (groupID * 0x9e3779b97f4a7c15 >> 32) % uint64(len(l))
+	return (groupID * 0x9e3779b97f4a7c15 >> 32) % uint64(len(l)-1)
 }
 
 // broadcast runs a function on every worker, without waiting.
