@@ -102,28 +102,42 @@ func (s *Service) readCatalog(ctx context.Context, consistency api.Consistency) 
 func (s *Service) readPage(ctx context.Context, consistency api.Consistency) (isAtEnd bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, metaTimeout)
 	defer cancel()
-	page, err := s.node.Read(ctx, &api.ReadRequest{GroupId: catalog.MetaGroupID, FromOffset: s.nextOffset, Consistency: consistency})
+	page, err := s.node.Read(ctx, &api.ReadRequest{GroupId: catalog.MetaGroupID, FromOffset: s.nextOffset, Consistency: consistency, MaxBytes: api.MaxBatchBytes})
 	if err != nil {
 		return false, err
 	}
 	for _, record := range page.Records {
-		data := record.Data
 		if record.Sideloaded {
 			request := &api.ReadRecordRequest{GroupId: catalog.MetaGroupID, Offset: record.Offset, Consistency: consistency}
-			err = s.node.ReadRecord(ctx, request, func(chunk *api.ReadRecordResponse) error {
-				data = append(data, chunk.Data...)
+			err := s.node.ReadRecord(ctx, request, func(chunk *api.ReadRecordResponse) error {
+				record.Data = append(record.Data, chunk.Data...)
 				return nil
 			})
+			if err != nil {
+				return false, err
+			}
 		}
-		mutation := &metapb.Mutation{}
-		if err != nil {
-			return false, err
-		} else if err := cmp.Or(mutation.UnmarshalVT(data), catalog.CheckMutation(mutation)); err != nil {
-			err = fmt.Errorf("apply the catalog record at offset %d: %w", record.Offset, err)
+	}
+	// Decoding takes as long as applying, and a restart waits for both.
+	type decodedRecord struct {
+		mutation *metapb.Mutation
+		err      error
+	}
+	decoded := make(chan decodedRecord, len(page.Records))
+	go func() {
+		for _, record := range page.Records {
+			mutation := &metapb.Mutation{}
+			decoded <- decodedRecord{mutation, cmp.Or(mutation.UnmarshalVT(record.Data), catalog.CheckMutation(mutation))}
+		}
+	}()
+	for _, record := range page.Records {
+		next := <-decoded
+		if next.err != nil {
+			err = fmt.Errorf("apply the catalog record at offset %d: %w", record.Offset, next.err)
 			s.node.HaltReplica(catalog.MetaGroupID, err)
 			return false, err
 		}
-		s.applyRecord(mutation, len(data), record.SnapshotCoversBefore != nil)
+		s.applyRecord(next.mutation, len(record.Data), record.SnapshotCoversBefore != nil)
 	}
 	return len(page.Records) == 0 || s.nextOffset >= page.NextOffset, nil
 }

@@ -26,7 +26,7 @@ func (p *routePublisher) loadRoutes(records []*metapb.Group, catalogVersion uint
 		names[index] = record.Config.Name
 	}
 	p.table = routes.NewTable(len(records))
-	p.table.Update(names, func(index int) *metapb.RouteEntry {
+	p.table.Update(names, func(index int, _ *metapb.RouteEntry) *metapb.RouteEntry {
 		if record := records[index]; record.Config.GroupId != catalog.MetaGroupID {
 			return routes.NewEntry(record, record.Config)
 		}
@@ -35,24 +35,9 @@ func (p *routePublisher) loadRoutes(records []*metapb.Group, catalogVersion uint
 	p.catalogVersion.Store(catalogVersion)
 }
 
-// buildEntry returns nil for a nil record. It needs the lock.
-func (l *leader) buildEntry(record *metapb.Group) *metapb.RouteEntry {
-	if record == nil {
-		return nil
-	}
-	return l.controller.BuildRouteEntry(record)
-}
-
-// publishRoutes updates the entries of names, and whatever the controller has changed. It needs the lock.
+// publishRoutes calls control.Controller.PublishRoutes. It needs the lock.
 func (l *leader) publishRoutes(names []string, hasChangedStores bool) {
-	committed := l.service.catalog
-	changedNames, hasCheckedLiveness := l.controller.TakeRouteChanges()
-	if hasChangedStores || hasCheckedLiveness {
-		l.routes.table.SetStores(committed.Stores, l.controller.ListLiveStores(), l.controller.HasFirstReports())
-	}
-	if names = append(names, changedNames...); len(names) > 0 {
-		l.routes.table.Update(names, func(index int) *metapb.RouteEntry { return l.buildEntry(committed.FindGroup(names[index])) })
-	}
+	l.controller.PublishRoutes(l.routes.table, l.service.catalog, names, hasChangedStores)
 	l.routes.catalogVersion.Store(l.service.nextOffset)
 }
 

@@ -190,7 +190,7 @@ func (c *Controller) observeConfig(g *group, config *pb.Descriptor) {
 	}
 	// A replica that has not learned of its displaced name still reports the former one.
 	g.config, g.isRecorded = config.WithName(g.config.Name), false
-	c.routeChanges.names = append(c.routeChanges.names, g.config.Name)
+	c.routeChanges.groups = append(c.routeChanges.groups, g)
 	for _, member := range config.Members {
 		g.dropUnlistedHolder(member.StoreId)
 	}

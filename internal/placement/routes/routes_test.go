@@ -52,7 +52,7 @@ func (m *model) replaceTable() {
 }
 
 func (m *model) setEntry(name string, entry *metapb.RouteEntry) {
-	m.table.Update([]string{name}, func(int) *metapb.RouteEntry { return entry })
+	m.table.Update([]string{name}, func(int, *metapb.RouteEntry) *metapb.RouteEntry { return entry })
 	if m.entries[name] = entry; entry == nil {
 		delete(m.entries, name)
 	}

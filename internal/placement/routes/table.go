@@ -24,12 +24,33 @@ const (
 // missingEntry answers a name that does not exist.
 var missingEntry = &metapb.RouteEntry{}
 
-// change gives a name its entry, or is a removal: it records that the group of entry has lost its name or one of its stores.
+// slot holds the entry of a name, or is a removal: it records that the group of entry has lost its name or one of its stores.
+type slot struct {
+	// entry is immutable. version is that of the slot's last change, or 0 once the name is deleted.
+	entry     *metapb.RouteEntry
+	version   uint64
+	isRemoval bool
+}
+
+// getEntry returns nil for a nil slot.
+func (s *slot) getEntry() *metapb.RouteEntry {
+	if s == nil {
+		return nil
+	}
+	return s.entry
+}
+
 type change struct {
 	version uint64
-	// entry is immutable. It is nil once a later change has replaced this one, which never happens to a removal.
-	entry     *metapb.RouteEntry
-	isRemoval bool
+	slot    *slot
+}
+
+// getEntry returns nil once a later change has replaced this one, which never happens to a removal.
+func (c change) getEntry() *metapb.RouteEntry {
+	if c.slot.version != c.version {
+		return nil
+	}
+	return c.slot.entry
 }
 
 // Table holds the routes of one meta leader. It keeps only the last change of each name, so the changes
@@ -40,8 +61,8 @@ type Table struct {
 	id, version uint64
 	// forgottenVersion is that of the last removal that changes lacks.
 	forgottenVersion uint64
-	changes          []*change // by version
-	changesByName    map[string]*change
+	changes          []change // by version
+	slots            map[string]*slot
 	// compactionLength is the length of changes from which Update compacts it.
 	compactionLength int
 	directory        *metapb.RouteDirectory // immutable
@@ -52,61 +73,65 @@ type Table struct {
 // NewTable returns an empty table with room for groupCount routes.
 func NewTable(groupCount int) *Table {
 	return &Table{
-		id: generateID(), changes: make([]*change, 0, groupCount), changesByName: make(map[string]*change, groupCount),
+		id: generateID(), changes: make([]change, 0, groupCount), slots: make(map[string]*slot, groupCount),
 		compactionLength: 2 * (groupCount + maxRemovalCount), directory: &metapb.RouteDirectory{Id: generateID()},
 	}
 }
 
 func generateID() uint64 { return rand.Uint64() | 1 }
 
-// Update gives each of names the entry that buildEntry returns for its index, or none for nil. Readers see all or none of that.
-func (t *Table) Update(names []string, buildEntry func(index int) *metapb.RouteEntry) {
+// Update gives each of names the entry that buildEntry returns for its index and its previous entry. nil stands
+// for a name that does not exist. Readers see all or none of that.
+func (t *Table) Update(names []string, buildEntry func(index int, previous *metapb.RouteEntry) *metapb.RouteEntry) {
+	if len(names) == 0 {
+		return // The caller must not wait for readers.
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for index, name := range names {
-		t.setEntry(name, buildEntry(index))
+		current := t.slots[name]
+		previous := current.getEntry()
+		entry := buildEntry(index, previous)
+		if previous.EqualVT(entry) {
+			continue
+		}
+		hasLeft := func(storeID uint64) bool { return !slices.Contains(entry.StoreIds, storeID) }
+		if previous == nil {
+			current = &slot{}
+			t.slots[name] = current
+		} else if previous.GroupId != entry.GetGroupId() || slices.ContainsFunc(previous.StoreIds, hasLeft) {
+			t.appendChange(&slot{isRemoval: true}, previous)
+		}
+		if entry == nil {
+			*current = slot{}
+			delete(t.slots, name)
+		} else {
+			t.appendChange(current, entry)
+		}
 	}
 	if len(t.changes) >= t.compactionLength {
 		t.compact()
 	}
 }
 
-func (t *Table) setEntry(name string, entry *metapb.RouteEntry) {
-	if previous := t.changesByName[name]; previous != nil {
-		if previous.entry.EqualVT(entry) {
-			return
-		}
-		hasLeft := func(storeID uint64) bool { return !slices.Contains(entry.StoreIds, storeID) }
-		if previous.entry.GroupId != entry.GetGroupId() || slices.ContainsFunc(previous.entry.StoreIds, hasLeft) {
-			t.appendChange(previous.entry).isRemoval = true
-		}
-		previous.entry = nil
-	}
-	if entry == nil {
-		delete(t.changesByName, name)
-	} else {
-		t.changesByName[name] = t.appendChange(entry)
-	}
-}
-
-func (t *Table) appendChange(entry *metapb.RouteEntry) *change {
+func (t *Table) appendChange(changed *slot, entry *metapb.RouteEntry) {
 	t.version++
-	t.changes = append(t.changes, &change{version: t.version, entry: entry})
-	return t.changes[len(t.changes)-1]
+	changed.entry, changed.version = entry, t.version
+	t.changes = append(t.changes, change{t.version, changed})
 }
 
 // compact drops the replaced changes, and the oldest removals.
 func (t *Table) compact() {
-	t.changes = slices.DeleteFunc(t.changes, func(c *change) bool { return c.entry == nil })
-	excessCount := len(t.changes) - len(t.changesByName) - maxRemovalCount
-	t.changes = slices.DeleteFunc(t.changes, func(c *change) bool {
-		if !c.isRemoval || excessCount <= 0 {
+	t.changes = slices.DeleteFunc(t.changes, func(c change) bool { return c.getEntry() == nil })
+	excessCount := len(t.changes) - len(t.slots) - maxRemovalCount
+	t.changes = slices.DeleteFunc(t.changes, func(c change) bool {
+		if !c.slot.isRemoval || excessCount <= 0 {
 			return false
 		}
 		excessCount, t.forgottenVersion = excessCount-1, c.version
 		return true
 	})
-	t.compactionLength = 2 * (len(t.changesByName) + maxRemovalCount)
+	t.compactionLength = 2 * (len(t.slots) + maxRemovalCount)
 }
 
 // SetStores copies stores, and keeps liveStores. isComplete says that the first reports of all nodes have arrived.
@@ -137,14 +162,14 @@ func (t *Table) Fetch(request *metapb.FetchRoutesRequest) *metapb.FetchRoutesRes
 	changes, isValid := t.listChangesAfter(request.Cursor)
 	if response.IsReset = !isValid || len(changes) >= maxChangedNameCount; !response.IsReset {
 		for _, c := range changes {
-			if c.entry != nil {
-				response.ChangedNames = append(response.ChangedNames, c.entry.Name)
+			if entry := c.getEntry(); entry != nil {
+				response.ChangedNames = append(response.ChangedNames, entry.Name)
 			}
 		}
 	}
 	response.Entries = make([]*metapb.RouteEntry, len(request.Names))
 	for index, name := range request.Names {
-		response.Entries[index] = cmp.Or(t.findEntry(name), missingEntry)
+		response.Entries[index] = cmp.Or(t.slots[name].getEntry(), missingEntry)
 	}
 	for _, query := range request.Queries {
 		response.Pages = append(response.Pages, t.readPage(query))
@@ -152,19 +177,12 @@ func (t *Table) Fetch(request *metapb.FetchRoutesRequest) *metapb.FetchRoutesRes
 	return response
 }
 
-func (t *Table) findEntry(name string) *metapb.RouteEntry {
-	if c := t.changesByName[name]; c != nil {
-		return c.entry
-	}
-	return nil
-}
-
 // listChangesAfter returns all changes and false if the table cannot continue from cursor.
-func (t *Table) listChangesAfter(cursor *metapb.RouteCursor) (changes []*change, isValid bool) {
+func (t *Table) listChangesAfter(cursor *metapb.RouteCursor) (changes []change, isValid bool) {
 	if version := max(cursor.GetVersion(), cursor.GetStartVersion()); cursor.GetTableId() != t.id || version < t.forgottenVersion || version > t.version {
 		return t.changes, false
 	}
-	index, _ := slices.BinarySearchFunc(t.changes, cursor.Version+1, func(c *change, version uint64) int { return cmp.Compare(c.version, version) })
+	index, _ := slices.BinarySearchFunc(t.changes, cursor.Version+1, func(c change, version uint64) int { return cmp.Compare(c.version, version) })
 	return t.changes[index:], true
 }
 
@@ -187,14 +205,14 @@ func (t *Table) readPage(query *metapb.RouteQuery) *metapb.RoutePage {
 			page.Cursor.Version = c.version - 1
 			return page
 		}
-		switch {
-		case !isSelected(c.entry):
-		case !c.isRemoval:
-			page.Entries = append(page.Entries, c.entry)
+		switch entry := c.getEntry(); {
+		case !isSelected(entry):
+		case !c.slot.isRemoval:
+			page.Entries = append(page.Entries, entry)
 		case c.version > page.Cursor.StartVersion:
 			// A group that is still selected has a later change.
-			if current := t.findEntry(c.entry.Name); current.GetGroupId() != c.entry.GroupId || !isSelected(current) {
-				page.Removed = append(page.Removed, c.entry)
+			if current := t.slots[entry.Name].getEntry(); current.GetGroupId() != entry.GroupId || !isSelected(current) {
+				page.Removed = append(page.Removed, entry)
 			}
 		}
 	}
