@@ -88,13 +88,17 @@ func requireCohortsMatchGroups(t *testing.T, c *Controller) {
 	}
 }
 
-func TestCohortsEqualARecomputationUnderRandomChanges(t *testing.T) {
+func TestCohortsAndRoutesEqualARecomputationUnderRandomChanges(t *testing.T) {
 	slow.SkipIfShort(t)
 	t.Parallel()
 	for seed := range uint64(4) {
 		s := newSimulation(t, seed, 7)
 		groupIDs := s.createGroups(150)
-		s.lossPercent, s.afterPlan = 5, func() { requireCohortsMatchGroups(t, s.controller) }
+		s.routes = &routeChecker{knownNames: map[string]bool{}}
+		s.lossPercent, s.afterPlan = 5, func() {
+			requireCohortsMatchGroups(t, s.controller)
+			s.requireRoutesMatchGroups()
+		}
 		maxCohortSize := 0
 		for range 1200 {
 			groupID, node := groupIDs[s.random.IntN(len(groupIDs))], s.nodes[3+s.random.IntN(4)]

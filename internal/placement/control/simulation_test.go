@@ -48,6 +48,8 @@ type simulatedNode struct {
 // simulation runs a Controller against simulated nodes in virtual time. It
 // fails the test on any action that would endanger a group.
 type simulation struct {
+	// routes is nil unless the test checks them.
+	routes     *routeChecker
 	t          testing.TB
 	random     *rand.Rand
 	now        time.Time
@@ -167,7 +169,7 @@ func (s *simulation) step() {
 	plan := s.controller.Plan(s.now)
 	for _, mutation := range plan.Mutations {
 		require.Less(s.t, mutation.SizeVT(), api.MaxBatchBytes)
-		s.catalog.Apply(mutation)
+		s.applyMutation(mutation)
 	}
 	if s.afterPlan != nil {
 		s.afterPlan()
