@@ -109,6 +109,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [Placement by disk use and load](design/load-placement.md)
 - [Zone spread through drains and failures](design/zone-spread.md)
 - [The controller at a million groups](design/controller-growth.md)
+- [Routes without the meta leader](design/routes.md)
 - [Creation and deletion by name](design/creation-and-deletion-by-name.md)
 - [Which cluster, store and group a request means (I11)](design/identity.md)
 - [Degraded nodes](design/degraded-nodes.md)
