@@ -18,8 +18,9 @@ func (p *prefetcher) listGroups(tasks []task) {
 		case t.append != nil:
 			p.groupIDs = append(p.groupIDs, t.append.Target.GroupID)
 		default:
-			for run, groupID := t.envelopes, uint64(0); len(run) > 0; p.groupIDs = append(p.groupIDs, groupID) {
-				groupID, _, run, _ = splitEnvelope(run)
+			for run := t.envelopes; len(run) > 0; {
+				groupID, _, rest, _ := splitEnvelope(run)
+				p.groupIDs, run = append(p.groupIDs, groupID), rest
 			}
 		}
 	}

@@ -138,7 +138,7 @@ func (r *replica) applyEntry(entry *logstore.Entry) {
 	}
 	r.decideProposals(entry)
 	if r.leader != nil && r.leader.tail == nil && entry.Term == r.raft.GetTerm() {
-		r.startSequencing()
+		r.leader.startSequencing()
 	}
 }
 

@@ -27,32 +27,32 @@ type barrier struct {
 type barrierQueue []barrier
 
 // addBarrier takes a minIndex of 0 for a read, and the index of the log's last entry for the answer to a write.
-func (r *replica) addBarrier(minIndex uint64, done func(*api.Error)) {
+func (l *leaderState) addBarrier(minIndex uint64, done func(*api.Error)) {
 	isRead := minIndex == 0
 	if isRead {
-		r.leader.waitingReadCount++
+		l.waitingReadCount++
 	}
-	r.leader.barriers = append(r.leader.barriers, barrier{minIndex: minIndex, isRead: isRead, startTick: r.set.tickCount, done: done})
-	r.markDirty()
-	r.activate()
+	l.barriers = append(l.barriers, barrier{minIndex: minIndex, isRead: isRead, startTick: l.set.tickCount, done: done})
+	l.markDirty()
+	l.activate()
 }
 
 // requestReadIndex covers all new barriers with one round of heartbeats.
-func (r *replica) requestReadIndex() {
-	barriers := r.leader.barriers
-	if r.leader.tail == nil || len(barriers) == 0 || barriers[len(barriers)-1].readID != 0 {
+func (l *leaderState) requestReadIndex() {
+	barriers := l.barriers
+	if l.tail == nil || len(barriers) == 0 || barriers[len(barriers)-1].readID != 0 {
 		return
 	}
-	truncationIndex := r.leader.formerTruncationIndex
-	if host := r.set.Host; r.leader.defaultTruncationIndex > r.applied.Index && (!host.IsDefaultRetentionCurrent() || !r.leader.truncatingDefault.EqualVT(host.GetDefaultRetention())) {
-		truncationIndex = r.leader.defaultTruncationIndex
+	truncationIndex := l.formerTruncationIndex
+	if host := l.set.Host; l.defaultTruncationIndex > l.applied.Index && (!host.IsDefaultRetentionCurrent() || !l.truncatingDefault.EqualVT(host.GetDefaultRetention())) {
+		truncationIndex = l.defaultTruncationIndex
 	}
-	r.lastReadID++
+	l.lastReadID++
 	for i := len(barriers) - 1; i >= 0 && barriers[i].readID == 0; i-- {
-		barriers[i].readID = r.lastReadID
+		barriers[i].readID = l.lastReadID
 		barriers[i].minIndex = max(barriers[i].minIndex, truncationIndex)
 	}
-	r.raft.RequestReadIndex(r.lastReadID)
+	l.raft.RequestReadIndex(l.lastReadID)
 }
 
 // confirmRead records Raft's answer to a ReadIndex request.

@@ -139,7 +139,7 @@ func (l *catchUpList) updateCatchUp(r *replica, f *follower) {
 		}
 		return isFinished
 	})
-	isUrgent := isEvicted && r.isWaitingFor(f)
+	isUrgent := isEvicted && r.leader.isWaitingFor(f)
 	if c.unread != nil && (!isEvicted || c.unread.firstIndex != progress.Next || (isUrgent && !c.unread.IsUrgent)) {
 		c.releaseUnreadPiece(r)
 	}
@@ -158,22 +158,22 @@ func (l *catchUpList) updateCatchUp(r *replica, f *follower) {
 }
 
 // isWaitingFor reports whether more than the follower's own reads wait until it has caught up.
-func (r *replica) isWaitingFor(f *follower) bool {
-	if r.log.GroupID() == MetaGroupID || r.leader.transferee == f.replicaID {
+func (l *leaderState) isWaitingFor(f *follower) bool {
+	if l.log.GroupID() == MetaGroupID || l.transferee == f.replicaID {
 		return true
 	}
-	if f.isLearner || r.raft.GetCommit() == r.log.GetLast().Index {
+	if f.isLearner || l.raft.GetCommit() == l.log.GetLast().Index {
 		return false
 	}
 	currentCount := 1
-	for i := range r.leader.followers {
-		other := &r.leader.followers[i]
-		if store := r.set.Host.GetStore(other.storeID); !other.isLearner && !other.isBlocked && store.Live && !store.Stalled &&
-			r.raft.GetProgress(other.replicaID).Next > r.raft.GetLastEvictedIndex() {
+	for i := range l.followers {
+		other := &l.followers[i]
+		if store := l.set.Host.GetStore(other.storeID); !other.isLearner && !other.isBlocked && store.Live && !store.Stalled &&
+			l.raft.GetProgress(other.replicaID).Next > l.raft.GetLastEvictedIndex() {
 			currentCount++
 		}
 	}
-	return currentCount < r.getDescriptor().GetQuorum()
+	return currentCount < l.getDescriptor().GetQuorum()
 }
 
 // isWaitingForPiece reports whether the follower has nothing to answer until the host has read its piece.
@@ -225,9 +225,9 @@ func (c *catchUp) postponeDamagedPiece(r *replica) {
 		return
 	}
 	for i := range r.leader.followers {
-		if f := &r.leader.followers[i]; !f.isLearner && r.raft.GetMatch(f.replicaID) >= index && r.isCaughtUp(f) {
+		if f := &r.leader.followers[i]; !f.isLearner && r.raft.GetMatch(f.replicaID) >= index && r.leader.isCaughtUp(f) {
 			r.editRare().damage.transferredIndex = index
-			r.transferLeader(f)
+			r.leader.transferLeader(f)
 			return
 		}
 	}

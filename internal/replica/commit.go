@@ -14,12 +14,12 @@ const (
 )
 
 // announceCommit tells the followers about the committed entries that they hold.
-func (r *replica) announceCommit(isTick bool) {
-	for i := range r.leader.followers {
-		f := &r.leader.followers[i]
-		isDue := isTick || f.isWatched || max(r.set.commitCount, r.set.previousCommitCount) < promptCommitCount
-		if isDue && r.raft.AnnounceCommit(f.replicaID) {
-			r.set.commitCount++
+func (l *leaderState) announceCommit(isTick bool) {
+	for i := range l.followers {
+		f := &l.followers[i]
+		isDue := isTick || f.isWatched || max(l.set.commitCount, l.set.previousCommitCount) < promptCommitCount
+		if isDue && l.raft.AnnounceCommit(f.replicaID) {
+			l.set.commitCount++
 		}
 	}
 }
@@ -27,26 +27,26 @@ func (r *replica) announceCommit(isTick bool) {
 // sweepLeader sends each follower a heartbeat. If every live follower has the whole
 // log it is a keepalive and needs no response, which makes an idle group cheap. A
 // follower in a later term still responds, and so deposes this leader.
-func (r *replica) sweepLeader() {
-	if len(r.leader.barriers) == 0 {
-		r.leader.barriers = nil
+func (l *leaderState) sweepLeader() {
+	if len(l.barriers) == 0 {
+		l.barriers = nil
 	}
-	lastIndex, needsRaft := r.log.GetLast().Index, false
-	for i := range r.leader.followers {
-		f := &r.leader.followers[i]
+	lastIndex, needsRaft := l.log.GetLast().Index, false
+	for i := range l.followers {
+		f := &l.followers[i]
 		f.needsHeartbeat = f.needsHeartbeat || f.isBlocked ||
-			(min(r.raft.GetMatch(f.replicaID), r.raft.GetFollowerCommit(f.replicaID), r.raft.GetCommit()) < lastIndex && !r.leader.catchUps.isWaitingForPiece(&r.raft, f))
-		needsRaft = needsRaft || (f.needsHeartbeat && !r.leader.isWakeQueued && r.set.Host.GetStore(f.storeID).Live)
+			(min(l.raft.GetMatch(f.replicaID), l.raft.GetFollowerCommit(f.replicaID), l.raft.GetCommit()) < lastIndex && !l.catchUps.isWaitingForPiece(&l.raft, f))
+		needsRaft = needsRaft || (f.needsHeartbeat && !l.isWakeQueued && l.set.Host.GetStore(f.storeID).Live)
 	}
-	for i := range r.leader.followers {
-		if f := &r.leader.followers[i]; needsRaft {
+	for i := range l.followers {
+		if f := &l.followers[i]; needsRaft {
 			f.requestHeartbeat() // Raft's heartbeat goes to all followers.
-		} else if r.set.Host.GetStore(f.storeID).Live {
-			r.raft.SendKeepalive(f.replicaID)
+		} else if l.set.Host.GetStore(f.storeID).Live {
+			l.raft.SendKeepalive(f.replicaID)
 		}
 	}
-	if !r.leader.isWakeQueued {
-		r.activate()
+	if !l.isWakeQueued {
+		l.activate()
 	}
 }
 

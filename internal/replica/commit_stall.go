@@ -30,9 +30,9 @@ func (s *commitStall) tick(r *replica) bool {
 		return r.pendingBytes > 0
 	}
 	s.waitingTicks++
-	if s.hasTimedOut || s.waitingTicks >= busyCommitStallTicks || (s.waitingTicks >= commitStallTicks && !r.hasAcknowledgingQuorum()) {
+	if s.hasTimedOut || s.waitingTicks >= busyCommitStallTicks || (s.waitingTicks >= commitStallTicks && !r.leader.hasAcknowledgingQuorum()) {
 		s.hasTimedOut = true
-		r.failPendingAppends()
+		r.leader.failPendingAppends()
 	}
 	return r.pendingBytes > 0 && !s.hasTimedOut
 }
@@ -46,27 +46,26 @@ func (s *commitStall) checkProgress(r *replica) *api.Error {
 		r.getTarget(), s.appliedIndex+1, time.Duration(s.waitingTicks)*TickInterval)
 }
 
-func (r *replica) hasAcknowledgingQuorum() bool {
-	return r.members.hasQuorum(func(storeID uint64) bool {
-		return storeID == r.set.StoreID || r.set.tickCount < r.set.acknowledgementTicks[storeID]+commitStallTicks
+func (l *leaderState) hasAcknowledgingQuorum() bool {
+	return l.members.hasQuorum(func(storeID uint64) bool {
+		return storeID == l.set.StoreID || l.set.tickCount < l.set.stores.getHistory(storeID).acknowledgementTick+commitStallTicks
 	})
 }
 
 // failPendingAppends answers and forgets the appends that wait for a commit.
-func (r *replica) failPendingAppends() {
+func (l *leaderState) failPendingAppends() {
 	const format = "append to group %s was not confirmed by a majority in time"
-	leader := r.leader
-	refusal := api.Refusedf(api.Code_CODE_TIMEOUT, format, r.getTarget())
-	r.failProposals(new(r.proposed.takeAppends()), api.Unknownf(api.Code_CODE_TIMEOUT, format, r.getTarget()))
-	for _, b := range leader.barriers {
+	refusal := api.Refusedf(api.Code_CODE_TIMEOUT, format, l.getTarget())
+	l.failProposals(new(l.proposed.takeAppends()), api.Unknownf(api.Code_CODE_TIMEOUT, format, l.getTarget()))
+	for _, b := range l.barriers {
 		if b.isAppend {
 			b.done(refusal)
 		}
 	}
-	leader.barriers = slices.DeleteFunc(leader.barriers, func(b barrier) bool { return b.isAppend })
+	l.barriers = slices.DeleteFunc(l.barriers, func(b barrier) bool { return b.isAppend })
 	// Only until the first entry of the term is applied does the queue wait for a commit.
-	if leader.tail == nil {
-		r.failProposals(new(leader.queue.takeAppends()), refusal)
+	if l.tail == nil {
+		l.failProposals(new(l.queue.takeAppends()), refusal)
 	}
 }
 

@@ -64,7 +64,7 @@ func (r *replica) buildDetail() Detail {
 		detail.HaltCause = r.halt.cause.Error()
 	}
 	if r.leader != nil {
-		detail.Lags = r.listLags()
+		detail.Lags = r.leader.listLags()
 	}
 	if len(detail.Cursors) > 0 && (r.leader != nil || (r.leaderStore == 0 && r.isFirstLiveMember())) {
 		detail.ReportsCursors, detail.NowUnixMs = true, r.members.computeTimeBounds(r.set.Host).EarliestUnixMs
@@ -81,18 +81,18 @@ func (r *replica) isFirstLiveMember() bool {
 	return false
 }
 
-func (r *replica) listLags() (lags []MemberLag) {
-	baseIndex, lastIndex := r.log.GetBase().Index, r.log.GetLast().Index
-	for i := range r.leader.followers {
-		f := &r.leader.followers[i]
-		problem, isLearner := f.health.problem, r.getDescriptor().FindStore(f.storeID).GetLearner()
+func (l *leaderState) listLags() (lags []MemberLag) {
+	baseIndex, lastIndex := l.log.GetBase().Index, l.log.GetLast().Index
+	for i := range l.followers {
+		f := &l.followers[i]
+		problem, isLearner := f.health.problem, l.getDescriptor().FindStore(f.storeID).GetLearner()
 		if problem == pb.Problem_PROBLEM_UNREACHABLE || (!isLearner && (problem == pb.Problem_PROBLEM_NONE || problem == pb.Problem_PROBLEM_UNCONFIRMED)) {
 			continue
 		}
 		lag := MemberLag{StoreID: f.storeID}
-		if match := r.raft.GetMatch(f.replicaID); (match > 0 || isLearner) && max(match, baseIndex) < lastIndex {
+		if match := l.raft.GetMatch(f.replicaID); (match > 0 || isLearner) && max(match, baseIndex) < lastIndex {
 			lag.EntryCount = lastIndex - max(match, baseIndex)
-			lag.EstimatedBytes = r.log.EstimateBytesAfter(match)
+			lag.EstimatedBytes = l.log.EstimateBytesAfter(match)
 		}
 		lags = append(lags, lag)
 	}

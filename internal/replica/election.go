@@ -67,7 +67,7 @@ func (r *replica) updateRole(termChanged bool) {
 	r.endObsoleteSnapshotFetch()
 	isLeader := r.raft.GetLeaderID() == r.id
 	if r.leader != nil && (!isLeader || termChanged) {
-		r.stepDown(termChanged)
+		r.leader.stepDown(termChanged)
 	}
 	switch {
 	case isLeader && r.leader == nil:
@@ -272,7 +272,7 @@ func (r *replica) handleStoreEvent(storeID uint64, event StoreEvent) {
 	switch {
 	case event == StoreChanged:
 	case r.leader != nil:
-		r.wakeFollower(storeID)
+		r.leader.wakeFollower(storeID)
 	case event == StoreRestarted && storeID == r.leaderStore:
 		r.forgetLeader()
 	case r.raft.GetLeaderID() == 0 && r.election.attemptCount > 1:

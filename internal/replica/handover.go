@@ -39,11 +39,11 @@ func (load *leaderLoad) addApplied(applied logstore.Position, tick uint64) (adde
 }
 
 // needsHandover reports whether this store is degraded and another voter's is healthy.
-func (r *replica) needsHandover() bool {
-	if !r.set.Host.GetStore(r.set.StoreID).Degraded {
+func (l *leaderState) needsHandover() bool {
+	if !l.set.Host.GetStore(l.set.StoreID).Degraded {
 		return false
 	}
-	_, hasCandidate := r.findSuccessor(priorityDegraded)
+	_, hasCandidate := l.findSuccessor(priorityDegraded)
 	return hasCandidate
 }
 
@@ -64,7 +64,7 @@ func (s *Set) handOverIfDegraded() {
 			if r.findHandoverSuccessor() == nil {
 				return
 			}
-			if candidates = append(candidates, handoverCandidate{r, r.getHandoverPriority()}); len(candidates) == 2*maxHandoversPerTick {
+			if candidates = append(candidates, handoverCandidate{r, r.leader.getHandoverPriority()}); len(candidates) == 2*maxHandoversPerTick {
 				keepBusiest()
 			}
 		},
@@ -72,7 +72,7 @@ func (s *Set) handOverIfDegraded() {
 			keepBusiest()
 			for _, candidate := range candidates {
 				if successor := candidate.findHandoverSuccessor(); successor != nil {
-					candidate.runIsolated(func() { candidate.transferLeader(successor) })
+					candidate.runIsolated(func() { candidate.leader.transferLeader(successor) })
 				}
 			}
 		},
@@ -87,16 +87,16 @@ type handoverCandidate struct {
 // findHandoverSuccessor returns nil unless the replica leads, its store is degraded, and a transfer can start.
 func (r *replica) findHandoverSuccessor() (successor *follower) {
 	if r.leader != nil && r.leader.transferee == 0 && r.set.Host.GetStore(r.set.StoreID).Degraded {
-		r.runIsolated(func() { successor, _ = r.findSuccessor(priorityDegraded) })
+		r.runIsolated(func() { successor, _ = r.leader.findSuccessor(priorityDegraded) })
 	}
 	return successor
 }
 
-func (r *replica) getHandoverPriority() uint64 {
-	if r.log.GroupID() == MetaGroupID {
+func (l *leaderState) getHandoverPriority() uint64 {
+	if l.log.GroupID() == MetaGroupID {
 		return math.MaxUint64
 	}
-	return r.leader.load.recentCostBytes
+	return l.load.recentCostBytes
 }
 
 // recordTransferFailure ends a transfer that has timed out. A follower that cannot
@@ -121,14 +121,14 @@ func (l *leaderState) isHandoverDelayed(tick uint64, f *follower) bool {
 
 // findSuccessor returns the fittest caught-up voter whose store is above threshold, or nil.
 // hasCandidate reports whether any voter's store is above threshold.
-func (r *replica) findSuccessor(threshold leaderPriority) (successor *follower, hasCandidate bool) {
-	followers, bestPriority := r.leader.followers, threshold
+func (l *leaderState) findSuccessor(threshold leaderPriority) (successor *follower, hasCandidate bool) {
+	followers, bestPriority := l.followers, threshold
 	for i := range followers {
-		f := &followers[(uint64(i)+r.log.GroupID())%uint64(len(followers))]
-		priority := r.set.Host.GetStore(f.storeID).getLeaderPriority()
+		f := &followers[(uint64(i)+l.log.GroupID())%uint64(len(followers))]
+		priority := l.set.Host.GetStore(f.storeID).getLeaderPriority()
 		hasCandidate = hasCandidate || (!f.isLearner && priority > threshold)
-		if !f.isLearner && priority > bestPriority && r.isCaughtUp(f) && !r.leader.isHandoverDelayed(r.set.tickCount, f) &&
-			!r.set.hasSameDegradationCause(f.storeID, r.set.StoreID) {
+		if !f.isLearner && priority > bestPriority && l.isCaughtUp(f) && !l.isHandoverDelayed(l.set.tickCount, f) &&
+			!l.set.hasSameDegradationCause(f.storeID, l.set.StoreID) {
 			successor, bestPriority = f, priority
 		}
 	}

@@ -13,15 +13,11 @@ const (
 type heartbeatLimiter struct {
 	// admittedCount is cleared by every tick.
 	admittedCount int
-	// responseTicks holds the tick of each store's last response in any group.
-	responseTicks map[uint64]uint64
 }
 
-func (l *heartbeatLimiter) recordResponse(storeID, tick uint64) { l.responseTicks[storeID] = tick }
-
 // admitHeartbeat is called once in each tick in which f is late. It reports whether f gets a heartbeat.
-func (l *heartbeatLimiter) admitHeartbeat(f *follower, tick uint64) bool {
-	if l.admittedCount >= promptHeartbeatCount && f.deferredTicks < maxDeferredTicks && tick <= l.responseTicks[f.storeID]+maxDeferredTicks {
+func (l *heartbeatLimiter) admitHeartbeat(f *follower, store *storeHistory, tick uint64) bool {
+	if l.admittedCount >= promptHeartbeatCount && f.deferredTicks < maxDeferredTicks && tick <= store.responseTick+maxDeferredTicks {
 		f.deferredTicks++
 		return false
 	}

@@ -16,8 +16,9 @@ const (
 	maxCaughtUpLagEntries = 256
 )
 
-// leaderState exists for one term of leadership.
+// leaderState is a replica during one term of leadership. It has the methods that only a leader may call.
 type leaderState struct {
+	*replica
 	// tail is the state after every proposed entry. It is nil until the leader
 	// has applied an entry of its own term, and with it all earlier entries.
 	tail *groupState
@@ -84,32 +85,32 @@ type follower struct {
 }
 
 func (r *replica) startLeading() {
-	r.leader = &leaderState{load: leaderLoad{totalCostBytes: getTotalCostBytes(r.applied)}}
+	r.leader = &leaderState{replica: r, load: leaderLoad{totalCostBytes: getTotalCostBytes(r.applied)}}
 	r.gate.blockedIndex = 0
-	r.updateFollowers()
+	r.leader.updateFollowers()
 }
 
-func (r *replica) startSequencing() {
-	r.leader.tailStorage.load(r.state.toProto())
-	r.leader.tail, r.leader.lastIndex = &r.leader.tailStorage, r.applied.Index
+func (l *leaderState) startSequencing() {
+	l.tailStorage.load(l.state.toProto())
+	l.tail, l.lastIndex = &l.tailStorage, l.applied.Index
 }
 
 // updateFollowers aligns the followers with the applied configuration.
-func (r *replica) updateFollowers() {
+func (l *leaderState) updateFollowers() {
 	var followers []follower
-	for _, member := range r.members {
-		if member.replicaID == r.id {
+	for _, member := range l.members {
+		if member.replicaID == l.id {
 			continue
 		}
-		current := follower{health: newFollowerHealth(), missingPayloadIndex: r.log.GetLastPayloadIndex()}
-		if known := r.leader.findFollower(member.replicaID); known != nil {
+		current := follower{health: newFollowerHealth(), missingPayloadIndex: l.log.GetLastPayloadIndex()}
+		if known := l.findFollower(member.replicaID); known != nil {
 			current = *known
 		}
 		current.member = member
 		followers = append(followers, current)
 	}
-	r.leader.followers = append(r.leader.firstFollowers[:0], followers...)
-	r.activate()
+	l.followers = append(l.firstFollowers[:0], followers...)
+	l.activate()
 }
 
 func (l *leaderState) findFollower(replicaID uint64) *follower {
@@ -122,18 +123,18 @@ func (l *leaderState) findFollower(replicaID uint64) *follower {
 }
 
 // stepDown follows Raft out of leadership.
-func (r *replica) stepDown(termChanged bool) {
-	refusal := r.newNotLeaderError()
-	if r.raft.GetLeaderID() == 0 && r.leader.transferee != 0 && termChanged {
-		refusal.LeaderAddress = r.set.Host.GetAddress(r.findStore(r.leader.transferee))
-	} else if r.raft.GetLeaderID() == 0 {
-		for _, follower := range r.leader.followers {
-			r.raft.SendSignal(raftgroup.KindStepDown, follower.replicaID)
+func (l *leaderState) stepDown(termChanged bool) {
+	refusal := l.newNotLeaderError()
+	if l.raft.GetLeaderID() == 0 && l.transferee != 0 && termChanged {
+		refusal.LeaderAddress = l.set.Host.GetAddress(l.findStore(l.transferee))
+	} else if l.raft.GetLeaderID() == 0 {
+		for _, follower := range l.followers {
+			l.raft.SendSignal(raftgroup.KindStepDown, follower.replicaID)
 		}
 	}
-	r.stopLeading(refusal)
-	r.election.failedStore = r.set.StoreID
-	r.scheduleCampaign(voteDelayTicks)
+	l.stopLeading(refusal)
+	l.election.failedStore = l.set.StoreID
+	l.scheduleCampaign(voteDelayTicks)
 }
 
 // stopLeading refuses the requests that did not become entries.
@@ -173,16 +174,16 @@ func (r *replica) newNotLeaderError() *api.Error {
 }
 
 // observeFollower updates what the leader knows about the envelope's sender.
-func (r *replica) observeFollower(envelope *Envelope) {
-	f := r.leader.findFollower(envelope.From)
+func (l *leaderState) observeFollower(envelope *Envelope) {
+	f := l.findFollower(envelope.From)
 	if f == nil {
 		return
 	}
-	r.activate()
+	l.activate()
 	if envelope.Kind == raftgroup.KindPreVote {
-		r.wakeFollower(f.storeID)
+		l.wakeFollower(f.storeID)
 	}
-	if envelope.Term != r.raft.GetTerm() {
+	if envelope.Term != l.raft.GetTerm() {
 		return
 	}
 	switch envelope.Kind {
@@ -190,27 +191,28 @@ func (r *replica) observeFollower(envelope *Envelope) {
 		f.isBlocked = false
 	case raftgroup.KindAppendResponse, raftgroup.KindHeartbeatResponse:
 		f.isBlocked, f.isWatched, f.hasResponded = envelope.Blocked, envelope.Watched, true
-		r.set.heartbeats.recordResponse(f.storeID, r.set.tickCount)
+		store := l.set.stores.getHistory(f.storeID)
+		store.responseTick = l.set.tickCount
 		if envelope.Kind == raftgroup.KindHeartbeatResponse || envelope.Reject {
 			f.needsHeartbeat = false
 		} else if envelope.Index > f.acknowledgedIndex {
-			f.acknowledgedIndex, r.set.acknowledgementTicks[f.storeID] = envelope.Index, r.set.tickCount
+			f.acknowledgedIndex, store.acknowledgementTick = envelope.Index, l.set.tickCount
 		}
 	case raftgroup.KindWatch:
 		f.isWatched = true
-		r.markDirty()
+		l.markDirty()
 	}
 }
 
 // wakeFollower makes the next ticks send heartbeats until the follower on storeID answers.
-func (r *replica) wakeFollower(storeID uint64) {
-	r.requestHeartbeatTo(storeID)
-	r.activate()
+func (l *leaderState) wakeFollower(storeID uint64) {
+	l.requestHeartbeatTo(storeID)
+	l.activate()
 }
 
-func (r *replica) requestHeartbeatTo(storeID uint64) {
-	for i := range r.leader.followers {
-		if f := &r.leader.followers[i]; f.storeID == storeID {
+func (l *leaderState) requestHeartbeatTo(storeID uint64) {
+	for i := range l.followers {
+		if f := &l.followers[i]; f.storeID == storeID {
 			f.requestHeartbeat()
 		}
 	}
@@ -218,61 +220,60 @@ func (r *replica) requestHeartbeatTo(storeID uint64) {
 
 // tickLeader ticks Raft only if something has stopped making progress, so a busy
 // group sends no heartbeats either. It reports whether to stay active.
-func (r *replica) tickLeader() bool {
-	leader := r.leader
-	r.leader.catchUps.updateCatchUps(r)
-	r.set.totals.LeaderCostBytes += r.leader.load.addApplied(r.applied, r.set.tickCount)
-	isUnsettled := r.tickHealth() || len(leader.barriers) > 0 || leader.catchUps.hasTimer()
-	isUnsettled = leader.commitStall.tick(r) || isUnsettled
-	isStuck := leader.transferee != 0 || r.leader.barriers.hasStuckRead(r.set.tickCount) || !r.members.hasLiveQuorum(r.set.Host)
-	r.announceCommit(true)
-	r.releaseLaggingAppends(true)
-	lastIndex := r.log.GetLast().Index
-	for i := range leader.followers {
-		f := &leader.followers[i]
-		isBehind := r.raft.GetFollowerCommit(f.replicaID) < lastIndex && !f.isBlocked && !r.leader.catchUps.isWaitingForPiece(&r.raft, f)
-		isAwaited := (f.needsHeartbeat || isBehind) && r.set.Host.GetStore(f.storeID).Live
+func (l *leaderState) tickLeader() bool {
+	l.catchUps.updateCatchUps(l.replica)
+	l.set.totals.LeaderCostBytes += l.load.addApplied(l.applied, l.set.tickCount)
+	isUnsettled := l.tickHealth() || len(l.barriers) > 0 || l.catchUps.hasTimer()
+	isUnsettled = l.commitStall.tick(l.replica) || isUnsettled
+	isStuck := l.transferee != 0 || l.barriers.hasStuckRead(l.set.tickCount) || !l.members.hasLiveQuorum(l.set.Host)
+	l.announceCommit(true)
+	l.releaseLaggingAppends(true)
+	lastIndex := l.log.GetLast().Index
+	for i := range l.followers {
+		f := &l.followers[i]
+		isBehind := l.raft.GetFollowerCommit(f.replicaID) < lastIndex && !f.isBlocked && !l.catchUps.isWaitingForPiece(&l.raft, f)
+		isAwaited := (f.needsHeartbeat || isBehind) && l.set.Host.GetStore(f.storeID).Live
 		isUnsettled = isUnsettled || isAwaited
-		if isAwaited && (f.needsHeartbeat || (!f.hasResponded && r.raft.GetMatch(f.replicaID) < leader.tickedIndex)) {
-			isStuck = r.set.heartbeats.admitHeartbeat(f, r.set.tickCount) || isStuck
+		if isAwaited && (f.needsHeartbeat || (!f.hasResponded && l.raft.GetMatch(f.replicaID) < l.tickedIndex)) {
+			isStuck = l.set.heartbeats.admitHeartbeat(f, l.set.stores.getHistory(f.storeID), l.set.tickCount) || isStuck
 		} else {
 			f.deferredTicks = 0
 		}
-		if f.isBlocked && f.announcedFirstOffset < r.log.GetFirstOffset() {
-			f.announcedFirstOffset, isStuck = r.log.GetFirstOffset(), true
+		if f.isBlocked && f.announcedFirstOffset < l.log.GetFirstOffset() {
+			f.announcedFirstOffset, isStuck = l.log.GetFirstOffset(), true
 		}
 		f.hasResponded = false
 	}
-	leader.tickedIndex = lastIndex
+	l.tickedIndex = lastIndex
 	if isStuck {
-		r.raft.Tick()
+		l.raft.Tick()
 	}
-	if leader.transferee != 0 && !r.raft.IsTransferring() {
-		r.leader.recordTransferFailure(r.set.tickCount)
-		r.markDirty()
+	if l.transferee != 0 && !l.raft.IsTransferring() {
+		l.recordTransferFailure(l.set.tickCount)
+		l.markDirty()
 	}
-	isTransferDue := r.transferLeadershipIfDegraded(priorityImportsRefused) || r.needsHandover()
-	return r.transferLeadershipIfDamaged() || isTransferDue || isUnsettled || isStuck
+	isTransferDue := l.transferLeadershipIfDegraded(priorityImportsRefused) || l.needsHandover()
+	return l.transferLeadershipIfDamaged() || isTransferDue || isUnsettled || isStuck
 }
 
 // transferLeadershipIfDegraded hands the leadership to a store of higher priority if
 // this one is below required. It reports whether such a store exists.
-func (r *replica) transferLeadershipIfDegraded(required leaderPriority) bool {
-	own := r.set.Host.GetStore(r.set.StoreID).getLeaderPriority()
+func (l *leaderState) transferLeadershipIfDegraded(required leaderPriority) bool {
+	own := l.set.Host.GetStore(l.set.StoreID).getLeaderPriority()
 	if own >= required {
 		return false
 	}
-	best, hasCandidate := r.findSuccessor(own)
-	if best != nil && r.leader.transferee == 0 {
-		r.transferLeader(best)
+	best, hasCandidate := l.findSuccessor(own)
+	if best != nil && l.transferee == 0 {
+		l.transferLeader(best)
 	}
 	return hasCandidate
 }
 
-func (r *replica) transferLeader(f *follower) {
-	r.leader.transferee = f.replicaID
-	r.raft.TransferLeader(f.replicaID)
-	r.activate()
+func (l *leaderState) transferLeader(f *follower) {
+	l.transferee = f.replicaID
+	l.raft.TransferLeader(f.replicaID)
+	l.activate()
 }
 
 // TransferLeader starts handing the group's leadership to the voter on storeID.
@@ -285,23 +286,23 @@ func (s *Set) TransferLeader(groupID, storeID uint64) *api.Error {
 		return api.Refusedf(api.Code_CODE_CONFLICT, "node %s is degraded, and would transfer the leadership of group %s back", s.Host.GetAddress(storeID), r.getTarget())
 	}
 	position := slices.IndexFunc(r.leader.followers, func(f follower) bool { return f.storeID == storeID })
-	if position < 0 || r.leader.followers[position].isLearner || !r.isCaughtUp(&r.leader.followers[position]) ||
+	if position < 0 || r.leader.followers[position].isLearner || !r.leader.isCaughtUp(&r.leader.followers[position]) ||
 		s.Host.GetStore(storeID).getLeaderPriority() < min(s.Host.GetStore(s.StoreID).getLeaderPriority(), priorityImportsRefused) {
 		return api.Refusedf(api.Code_CODE_CONFLICT, "store %x is not a healthy, caught-up voter of group %s", storeID, r.getTarget())
 	}
-	r.transferLeader(&r.leader.followers[position])
+	r.leader.transferLeader(&r.leader.followers[position])
 	return nil
 }
 
 // transferLeadershipIfDamaged ends a leadership that is stuck on a damaged entry, or on a payload that no
 // follower can fetch, so that another leader can overwrite that entry.
-func (r *replica) transferLeadershipIfDamaged() bool {
-	if !r.hasDamagedUnappliedEntry() && !r.recheckDamagedPayloads() {
-		r.leader.damagedTicks = 0
+func (l *leaderState) transferLeadershipIfDamaged() bool {
+	if !l.hasDamagedUnappliedEntry() && !l.recheckDamagedPayloads() {
+		l.damagedTicks = 0
 		return false
 	}
-	if r.leader.damagedTicks++; r.leader.damagedTicks >= damagedPayloadTicks {
-		r.raft.StepDown()
+	if l.damagedTicks++; l.damagedTicks >= damagedPayloadTicks {
+		l.raft.StepDown()
 	}
 	return true
 }

@@ -12,21 +12,21 @@ var ErrReplicasLagging = api.Refusedf(api.Code_CODE_OVERLOADED, "the replicas th
 
 // hasReadyQuorum reports whether a quorum can append the payload's entry without a
 // fetch. Without this check, two imports could each block a different follower.
-func (r *replica) hasReadyQuorum(a *Append) bool {
-	return r.members.hasQuorum(func(storeID uint64) bool {
-		return storeID == r.set.StoreID || (slices.Contains(a.StagedStores, storeID) &&
-			slices.ContainsFunc(r.leader.followers, func(f follower) bool {
-				return f.storeID == storeID && r.raft.GetMatch(f.replicaID) >= f.missingPayloadIndex
+func (l *leaderState) hasReadyQuorum(a *Append) bool {
+	return l.members.hasQuorum(func(storeID uint64) bool {
+		return storeID == l.set.StoreID || (slices.Contains(a.StagedStores, storeID) &&
+			slices.ContainsFunc(l.followers, func(f follower) bool {
+				return f.storeID == storeID && l.raft.GetMatch(f.replicaID) >= f.missingPayloadIndex
 			}))
 	})
 }
 
 // releaseLaggingAppends refuses the laggingAppends that now have a ready quorum, or all of them at a tick.
-func (r *replica) releaseLaggingAppends(isTick bool) {
-	r.leader.laggingAppends = slices.DeleteFunc(r.leader.laggingAppends, func(a *Append) bool {
-		isDue := isTick || r.hasReadyQuorum(a)
+func (l *leaderState) releaseLaggingAppends(isTick bool) {
+	l.laggingAppends = slices.DeleteFunc(l.laggingAppends, func(a *Append) bool {
+		isDue := isTick || l.hasReadyQuorum(a)
 		if isDue {
-			r.finishProposal(&a.proposal, ErrReplicasLagging)
+			l.finishProposal(&a.proposal, ErrReplicasLagging)
 		}
 		return isDue
 	})

@@ -94,39 +94,38 @@ type sequencer struct {
 	requiredPriority leaderPriority
 }
 
-func (r *replica) proposeQueued() {
-	leader := r.leader
-	if leader.queue.isEmpty() || leader.tail == nil || leader.transferee != 0 {
+func (l *leaderState) proposeQueued() {
+	if l.queue.isEmpty() || l.tail == nil || l.transferee != 0 {
 		return
 	}
-	if count := r.leader.keys.countReadyProposals(&leader.queue); count > 0 {
-		r.sequenceProposals(count)
+	if count := l.keys.countReadyProposals(&l.queue); count > 0 {
+		l.sequenceProposals(count)
 	}
-	r.leader.keys.readQueueKeys(r)
+	l.keys.readQueueKeys(l.replica)
 }
 
 // sequenceProposals takes the first count proposals from the queue.
-func (r *replica) sequenceProposals(count int) {
-	leader, s := r.leader, &r.set.sequencer
-	now, hasTime := r.chooseEntryTime()
-	s.replica, s.tail, s.now, s.requiredPriority = r, leader.tail, now, priorityDead
-	hasQuorum := hasTime && r.members.hasLiveQuorum(r.set.Host)
+func (l *leaderState) sequenceProposals(count int) {
+	s := &l.set.sequencer
+	now, hasTime := l.chooseEntryTime()
+	s.replica, s.tail, s.now, s.requiredPriority = l.replica, l.tail, now, priorityDead
+	hasQuorum := hasTime && l.members.hasLiveQuorum(l.set.Host)
 	for range count {
-		s.taken = append(s.taken, leader.queue.pop())
+		s.taken = append(s.taken, l.queue.pop())
 	}
 	for _, p := range s.taken {
 		if hasQuorum {
 			p.request.sequence(s, p)
 		} else {
-			r.finishProposal(p, api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %s has no reachable majority", r.getTarget()))
+			l.finishProposal(p, api.Refusedf(api.Code_CODE_UNAVAILABLE, "group %s has no reachable majority", l.getTarget()))
 		}
 	}
 	s.proposeEntry()
 	s.taken = slices.Delete(s.taken, 0, count)
 	if s.requiredPriority != priorityDead {
-		r.transferLeadershipIfDegraded(s.requiredPriority)
+		l.transferLeadershipIfDegraded(s.requiredPriority)
 	}
-	r.activate()
+	l.activate()
 }
 
 // admitEntryPart reports whether every replica can apply part, which p adds to an entry, and refuses p
@@ -179,7 +178,7 @@ func (s *sequencer) answerWhenCommitted(p *proposal, answer *api.Error) {
 		minIndex++
 	}
 	r := s.replica
-	r.addBarrier(minIndex, func(refusal *api.Error) {
+	r.leader.addBarrier(minIndex, func(refusal *api.Error) {
 		if refusal != nil {
 			answer = refusal
 		}

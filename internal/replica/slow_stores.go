@@ -12,37 +12,38 @@ const (
 
 // storeStall is a store's latest period with StoreStatus.Stalled.
 type storeStall struct {
-	startTick, endTick uint64
-	isRunning          bool
+	startTick, endTick    uint64
+	hasStarted, isRunning bool
 	// previousStartTick is the startTick of the stall before it, or 0.
 	previousStartTick uint64
 }
 
-// recordStall follows each event of storeID.
-func (s *Set) recordStall(storeID uint64) {
-	switch last, isStalled := s.stalls[storeID], s.Host.GetStore(storeID).Stalled; {
-	case isStalled && !last.isRunning:
-		s.stalls[storeID] = storeStall{startTick: s.tickCount, isRunning: true, previousStartTick: last.startTick}
-	case !isStalled && last.isRunning:
-		s.stalls[storeID] = storeStall{startTick: last.startTick, endTick: s.tickCount, previousStartTick: last.previousStartTick}
+// update follows each event of the store.
+func (s *storeStall) update(isStalled bool, tick uint64) {
+	switch {
+	case isStalled && !s.isRunning:
+		*s = storeStall{startTick: tick, isRunning: true, hasStarted: true, previousStartTick: s.startTick}
+	case !isStalled && s.isRunning:
+		s.endTick, s.isRunning = tick, false
 	}
 }
 
-// isSlow reports whether the latest stall of storeID is recent and short.
-func (s *Set) isSlow(storeID uint64) bool {
-	stall, exists := s.stalls[storeID]
-	if stall.isRunning {
-		stall.endTick = s.tickCount
+// isSlow reports whether the stall is recent and short.
+func (s *storeStall) isSlow(tick uint64) bool {
+	endTick := s.endTick
+	if s.isRunning {
+		endTick = tick
 	}
-	return exists && s.tickCount < stall.endTick+recentStallTicks && stall.endTick-stall.startTick <= maxSlowStallTicks
+	return s.hasStarted && tick < endTick+recentStallTicks && endTick-s.startTick <= maxSlowStallTicks
 }
 
 // hasSameDegradationCause reports whether candidateStore has the same problem for which leaderStore would lose a leadership.
 func (s *Set) hasSameDegradationCause(candidateStore, leaderStore uint64) bool {
-	if !s.isSlow(candidateStore) || !s.isSlow(leaderStore) {
+	candidate, leader := &s.stores.getHistory(candidateStore).stall, &s.stores.getHistory(leaderStore).stall
+	if !candidate.isSlow(s.tickCount) || !leader.isSlow(s.tickCount) {
 		return false
 	}
-	if stall := s.stalls[candidateStore]; !stall.isRunning && stall.endTick < s.stalls[leaderStore].previousStartTick {
+	if !candidate.isRunning && candidate.endTick < leader.previousStartTick {
 		return false // The leader has stalled twice since.
 	}
 	priority := s.Host.GetStore(leaderStore).getLeaderPriority()

@@ -72,37 +72,44 @@ type stagedLog struct {
 	expirationTick uint64
 }
 
+// snapshotTable holds the snapshots that a Set is receiving. Both maps are keyed by group ID.
+type snapshotTable struct {
+	set             *Set
+	snapshotFetches map[uint64]*SnapshotFetch
+	stagedLogs      map[uint64]*stagedLog
+}
+
 // getStoredSequence returns the sequence through which this store has the keys for a replica.
-func (s *Set) getStoredSequence(groupID, replicaID uint64) uint64 {
-	if r := s.replicas[groupID]; r != nil {
+func (t *snapshotTable) getStoredSequence(groupID, replicaID uint64) uint64 {
+	if r := t.set.replicas[groupID]; r != nil {
 		return max(r.state.KeyCount, r.log.GetStagedSequence())
 	}
-	if staged := s.stagedLogs[groupID]; staged != nil && staged.ReplicaID() == replicaID {
+	if staged := t.stagedLogs[groupID]; staged != nil && staged.ReplicaID() == replicaID {
 		return staged.GetStagedSequence()
 	}
 	return 0
 }
 
 // admitSnapshot reports whether this store has every part of the snapshot. If not, it fetches the rest.
-func (s *Set) admitSnapshot(fromStore uint64, envelope *Envelope, snapshot *pb.Snapshot) bool {
-	storedSequence := s.getStoredSequence(envelope.GroupID, envelope.To)
+func (t *snapshotTable) admitSnapshot(fromStore uint64, envelope *Envelope, snapshot *pb.Snapshot) bool {
+	storedSequence := t.getStoredSequence(envelope.GroupID, envelope.To)
 	if snapshot.State != nil && snapshot.State.KeyCount <= storedSequence {
 		return true
 	}
-	chargedSequence, hasRoom := s.reserveSnapshotKeys(envelope, snapshot, storedSequence)
+	chargedSequence, hasRoom := t.reserveSnapshotKeys(envelope, snapshot, storedSequence)
 	if !hasRoom {
-		s.endSnapshotFetch(envelope.GroupID)
+		t.endSnapshotFetch(envelope.GroupID)
 		return false
 	}
 	held := heldSnapshot{fromStore: fromStore, envelope: *envelope, base: snapshot.Base, group: snapshot.Group, latestGroup: snapshot.LatestGroup}
 	held.chargedSequence = chargedSequence
 	held.envelope.Snapshot, held.envelope.Context = nil, nil // They would keep their whole frame in memory.
-	switch fetch := s.snapshotFetches[envelope.GroupID]; {
+	switch fetch := t.snapshotFetches[envelope.GroupID]; {
 	case fetch == nil || held.compareEpoch(&fetch.held) > 0:
-		s.startSnapshotFetch(held, s.listSnapshotSources(&held))
+		t.startSnapshotFetch(held, t.listSnapshotSources(&held))
 	case held.compareEpoch(&fetch.held) == 0:
-		if fetch.held = held; !fetch.IsUrgent && s.isSnapshotUrgent(&held) {
-			s.startSnapshotFetch(held, s.listSnapshotSources(&held))
+		if fetch.held = held; !fetch.IsUrgent && t.isSnapshotUrgent(&held) {
+			t.startSnapshotFetch(held, t.listSnapshotSources(&held))
 		}
 	default:
 		fetch.held.chargedSequence = chargedSequence
@@ -112,19 +119,19 @@ func (s *Set) admitSnapshot(fromStore uint64, envelope *Envelope, snapshot *pb.S
 
 // reserveSnapshotKeys reports whether this store has room for the keys after storedSequence.
 // If a quorum needs an exhausted store, each fetch charges them to the quorum reserve once.
-func (s *Set) reserveSnapshotKeys(envelope *Envelope, snapshot *pb.Snapshot, storedSequence uint64) (chargedSequence uint64, hasRoom bool) {
-	if fetch := s.snapshotFetches[envelope.GroupID]; fetch != nil {
+func (t *snapshotTable) reserveSnapshotKeys(envelope *Envelope, snapshot *pb.Snapshot, storedSequence uint64) (chargedSequence uint64, hasRoom bool) {
+	if fetch := t.snapshotFetches[envelope.GroupID]; fetch != nil {
 		chargedSequence = fetch.held.chargedSequence
 	}
 	keyCount := max(snapshot.State.GetKeyCount(), snapshot.KeyCount)
-	if keyCount <= max(chargedSequence, storedSequence+s.countKeysForFullStore(envelope.GroupID)) || s.Host.GetStore(s.StoreID).Space < disk.SpaceExhausted {
+	if keyCount <= max(chargedSequence, storedSequence+t.countKeysForFullStore(envelope.GroupID)) || t.set.Host.GetStore(t.set.StoreID).Space < disk.SpaceExhausted {
 		return chargedSequence, true
 	}
-	r := s.replicas[envelope.GroupID]
+	r := t.set.replicas[envelope.GroupID]
 	if r == nil {
 		return 0, false
 	}
-	r.gate.uncommitted.observeIndex(snapshot.UncommittedIndex, envelope.Term, s.tickCount)
+	r.gate.uncommitted.observeIndex(snapshot.UncommittedIndex, envelope.Term, t.set.tickCount)
 	account, sizeBytes := r.log.GetSpaceAccount(), int64(keyCount-max(chargedSequence, storedSequence))*storedKeyBytes
 	if !r.isNeededByQuorum() || !account.HasQuorumReserve(sizeBytes, 0) {
 		return 0, false
@@ -133,8 +140,8 @@ func (s *Set) reserveSnapshotKeys(envelope *Envelope, snapshot *pb.Snapshot, sto
 	return keyCount, true
 }
 
-func (s *Set) isSnapshotUrgent(held *heldSnapshot) bool {
-	return s.mayQuorumNeedStore(cmp.Or(held.latestGroup, held.group))
+func (t *snapshotTable) isSnapshotUrgent(held *heldSnapshot) bool {
+	return t.set.mayQuorumNeedStore(cmp.Or(held.latestGroup, held.group))
 }
 
 // compareEpoch orders messages by their receiving replica, and then by term.
@@ -144,8 +151,8 @@ func (h *heldSnapshot) compareEpoch(other *heldSnapshot) int {
 
 // countKeysForFullStore returns how many keys a full store fetches. Heartbeats truncate
 // its applied entries, but only the snapshot frees the others, whose space then holds further keys (I15).
-func (s *Set) countKeysForFullStore(groupID uint64) uint64 {
-	r := s.replicas[groupID]
+func (t *snapshotTable) countKeysForFullStore(groupID uint64) uint64 {
+	r := t.set.replicas[groupID]
 	if r == nil {
 		return maxReserveKeyCount
 	}
@@ -155,41 +162,41 @@ func (s *Set) countKeysForFullStore(groupID uint64) uint64 {
 
 // listSnapshotSources returns the sender, the other live members, and the sender
 // again, because the host uses a short timeout for every source but the last.
-func (s *Set) listSnapshotSources(held *heldSnapshot) []member {
+func (t *snapshotTable) listSnapshotSources(held *heldSnapshot) []member {
 	sources := []member{{replicaID: held.envelope.From, storeID: held.fromStore}}
 	for _, other := range cmp.Or(held.latestGroup, held.group).Members {
-		if other.StoreId != held.fromStore && other.StoreId != s.StoreID && s.Host.GetStore(other.StoreId).Live {
+		if other.StoreId != held.fromStore && other.StoreId != t.set.StoreID && t.set.Host.GetStore(other.StoreId).Live {
 			sources = append(sources, member{replicaID: other.ReplicaId, storeID: other.StoreId})
 		}
 	}
 	return slices.Compact(append(sources, sources[0]))
 }
 
-func (s *Set) startSnapshotFetch(held heldSnapshot, sources []member) {
+func (t *snapshotTable) startSnapshotFetch(held heldSnapshot, sources []member) {
 	groupID, replicaID := held.envelope.GroupID, held.envelope.To
 	// A fetch restarts when it becomes urgent. It stays urgent, so that a flapping peer does not restart it again.
-	previous := s.snapshotFetches[groupID]
+	previous := t.snapshotFetches[groupID]
 	if previous != nil {
 		previous.cancel() // held carries its charge.
 	}
-	request := &pb.SnapshotRequest{GroupId: groupID, ReplicaId: sources[0].replicaID, AfterSequence: s.getStoredSequence(groupID, replicaID)}
+	request := &pb.SnapshotRequest{GroupId: groupID, ReplicaId: sources[0].replicaID, AfterSequence: t.getStoredSequence(groupID, replicaID)}
 	fetch := &SnapshotFetch{StoreID: sources[0].storeID, Request: request, held: held, fallbacks: sources[1:]}
-	fetch.IsUrgent = (previous != nil && previous.IsUrgent) || s.isSnapshotUrgent(&held)
+	fetch.IsUrgent = (previous != nil && previous.IsUrgent) || t.isSnapshotUrgent(&held)
 	fetch.Context, fetch.cancel = context.WithCancel(context.Background())
-	s.snapshotFetches[groupID] = fetch
-	s.Host.FetchSnapshot(fetch)
+	t.snapshotFetches[groupID] = fetch
+	t.set.Host.FetchSnapshot(fetch)
 }
 
 // endSnapshotFetch refunds the keys that the fetch has charged and not stored, because the next one charges them again.
-func (s *Set) endSnapshotFetch(groupID uint64) {
-	fetch := s.snapshotFetches[groupID]
+func (t *snapshotTable) endSnapshotFetch(groupID uint64) {
+	fetch := t.snapshotFetches[groupID]
 	if fetch == nil {
 		return
 	}
 	fetch.cancel()
-	delete(s.snapshotFetches, groupID)
-	if r, chargedSequence := s.replicas[groupID], fetch.held.chargedSequence; r != nil && chargedSequence != 0 {
-		keyCount := chargedSequence - min(chargedSequence, s.getStoredSequence(groupID, r.id))
+	delete(t.snapshotFetches, groupID)
+	if r, chargedSequence := t.set.replicas[groupID], fetch.held.chargedSequence; r != nil && chargedSequence != 0 {
+		keyCount := chargedSequence - min(chargedSequence, t.getStoredSequence(groupID, r.id))
 		r.log.GetSpaceAccount().ChargeQuorumReserve(-int64(keyCount) * storedKeyBytes)
 	}
 }
@@ -202,40 +209,40 @@ func (r *replica) endObsoleteSnapshotFetch() {
 }
 
 // FailSnapshotFetch reports that no further piece will come from the fetch's source.
-func (s *Set) FailSnapshotFetch(fetch *SnapshotFetch) {
+func (t *snapshotTable) FailSnapshotFetch(fetch *SnapshotFetch) {
 	switch {
-	case s.snapshotFetches[fetch.Request.GroupId] != fetch:
+	case t.snapshotFetches[fetch.Request.GroupId] != fetch:
 	case fetch.HasFallback():
-		s.startSnapshotFetch(fetch.held, fetch.fallbacks)
+		t.startSnapshotFetch(fetch.held, fetch.fallbacks)
 	default:
-		s.endSnapshotFetch(fetch.Request.GroupId)
+		t.endSnapshotFetch(fetch.Request.GroupId)
 	}
 }
 
 // StoreSnapshotPiece takes the next piece of a fetch, and calls done once its
 // keys are durable (I8). The last piece ends the fetch, and so does an error.
-func (s *Set) StoreSnapshotPiece(fetch *SnapshotFetch, piece *pb.SnapshotPiece, done func(error)) {
+func (t *snapshotTable) StoreSnapshotPiece(fetch *SnapshotFetch, piece *pb.SnapshotPiece, done func(error)) {
 	groupID, replicaID := fetch.Request.GroupId, fetch.held.envelope.To
-	storedSequence := s.getStoredSequence(groupID, replicaID)
-	if err := s.checkPiece(fetch, piece, storedSequence); err != nil {
-		s.FailSnapshotFetch(fetch)
+	storedSequence := t.getStoredSequence(groupID, replicaID)
+	if err := t.checkPiece(fetch, piece, storedSequence); err != nil {
+		t.FailSnapshotFetch(fetch)
 		done(err)
 		return
 	}
 	if piece.ThroughSequence > storedSequence {
-		s.stageKeys(groupID, replicaID, listKeysAfter(piece.Keys, storedSequence), piece.ThroughSequence)
+		t.stageKeys(groupID, replicaID, listKeysAfter(piece.Keys, storedSequence), piece.ThroughSequence)
 	}
 	fetch.producers = append(fetch.producers, piece.Producers...)
 	if piece.State != nil {
 		piece.State.Producers = fetch.producers
-		s.finishSnapshotFetch(fetch, piece.State)
+		t.finishSnapshotFetch(fetch, piece.State)
 	}
-	s.submit(logstore.NewBarrier(groupID), writeCallback(func() { done(nil) }))
+	t.set.submit(logstore.NewBarrier(groupID), writeCallback(func() { done(nil) }))
 }
 
-func (s *Set) checkPiece(fetch *SnapshotFetch, piece *pb.SnapshotPiece, storedSequence uint64) error {
+func (t *snapshotTable) checkPiece(fetch *SnapshotFetch, piece *pb.SnapshotPiece, storedSequence uint64) error {
 	switch {
-	case s.snapshotFetches[fetch.Request.GroupId] != fetch:
+	case t.snapshotFetches[fetch.Request.GroupId] != fetch:
 		return errFetchEnded
 	case piece.AfterSequence > storedSequence:
 		return fmt.Errorf("the piece starts after key %d, but the stored keys end at %d", piece.AfterSequence, storedSequence)
@@ -247,71 +254,71 @@ func (s *Set) checkPiece(fetch *SnapshotFetch, piece *pb.SnapshotPiece, storedSe
 	return nil
 }
 
-func (s *Set) stageKeys(groupID, replicaID uint64, records []*pb.KeyRecord, throughSequence uint64) {
-	if r := s.replicas[groupID]; r != nil {
+func (t *snapshotTable) stageKeys(groupID, replicaID uint64, records []*pb.KeyRecord, throughSequence uint64) {
+	if r := t.set.replicas[groupID]; r != nil {
 		r.log.StageKeys(records, throughSequence)
 		r.raft.SubmitWrite()
 		return
 	}
-	log := s.takeStagedLog(groupID, replicaID)
-	s.stagedLogs[groupID] = &stagedLog{Log: log, expirationTick: s.tickCount + stagedLogTicks}
+	log := t.takeStagedLog(groupID, replicaID)
+	t.stagedLogs[groupID] = &stagedLog{Log: log, expirationTick: t.set.tickCount + stagedLogTicks}
 	log.StageKeys(records, throughSequence)
-	s.submit(log.TakeWrite(), writeCallback(func() {}))
+	t.set.submit(log.TakeWrite(), writeCallback(func() {}))
 }
 
 // finishSnapshotFetch delivers the held message with state, unless that is older than the message.
-func (s *Set) finishSnapshotFetch(fetch *SnapshotFetch, state *pb.GroupState) {
+func (t *snapshotTable) finishSnapshotFetch(fetch *SnapshotFetch, state *pb.GroupState) {
 	held := fetch.held
 	if state.Index < held.base.Index {
 		if fetch.StoreID == held.fromStore {
-			s.startSnapshotFetch(held, s.listSnapshotSources(&held)) // It has a later state by now.
+			t.startSnapshotFetch(held, t.listSnapshotSources(&held)) // It has a later state by now.
 		} else {
-			s.FailSnapshotFetch(fetch)
+			t.FailSnapshotFetch(fetch)
 		}
 		return
 	}
-	s.endSnapshotFetch(held.envelope.GroupID)
+	t.endSnapshotFetch(held.envelope.GroupID)
 	held.envelope.Snapshot = encodeSnapshot(&pb.Snapshot{Base: held.base, Group: held.group, LatestGroup: held.latestGroup, State: state, Streamed: true})
-	s.Receive(held.fromStore, &held.envelope)
+	t.set.Receive(held.fromStore, &held.envelope)
 }
 
 // takeStagedLog returns the log for a new replica, with the keys that were staged for it.
-func (s *Set) takeStagedLog(groupID, replicaID uint64) *logstore.Log {
-	s.dropIncomingSnapshot(groupID, replicaID-1)
-	if staged := s.stagedLogs[groupID]; staged != nil && staged.ReplicaID() == replicaID {
-		delete(s.stagedLogs, groupID)
+func (t *snapshotTable) takeStagedLog(groupID, replicaID uint64) *logstore.Log {
+	t.dropIncomingSnapshot(groupID, replicaID-1)
+	if staged := t.stagedLogs[groupID]; staged != nil && staged.ReplicaID() == replicaID {
+		delete(t.stagedLogs, groupID)
 		return staged.Log
 	}
-	s.dropStagedLog(groupID)
-	return s.Store.NewLog(groupID, replicaID)
+	t.dropStagedLog(groupID)
+	return t.set.Store.NewLog(groupID, replicaID)
 }
 
-func (s *Set) dropStagedLog(groupID uint64) {
-	if s.stagedLogs[groupID] != nil {
-		delete(s.stagedLogs, groupID)
-		s.submit(logstore.NewKeyDeletion(groupID), writeCallback(func() {}))
+func (t *snapshotTable) dropStagedLog(groupID uint64) {
+	if t.stagedLogs[groupID] != nil {
+		delete(t.stagedLogs, groupID)
+		t.set.submit(logstore.NewKeyDeletion(groupID), writeCallback(func() {}))
 	}
 }
 
 // dropIncomingSnapshot ends the fetch and deletes the staged keys of the group's replicas through replicaID.
-func (s *Set) dropIncomingSnapshot(groupID, replicaID uint64) {
-	if fetch := s.snapshotFetches[groupID]; fetch != nil && fetch.held.envelope.To <= replicaID {
-		s.endSnapshotFetch(groupID)
+func (t *snapshotTable) dropIncomingSnapshot(groupID, replicaID uint64) {
+	if fetch := t.snapshotFetches[groupID]; fetch != nil && fetch.held.envelope.To <= replicaID {
+		t.endSnapshotFetch(groupID)
 	}
-	if staged := s.stagedLogs[groupID]; staged != nil && staged.ReplicaID() <= replicaID {
-		s.dropStagedLog(groupID)
+	if staged := t.stagedLogs[groupID]; staged != nil && staged.ReplicaID() <= replicaID {
+		t.dropStagedLog(groupID)
 	}
 }
 
 // expireStagedLogs deletes the keys of replicas that their leaders have abandoned.
 // Placement removes only the replicas that exist.
-func (s *Set) expireStagedLogs() {
-	if len(s.stagedLogs) == 0 {
+func (t *snapshotTable) expireStagedLogs() {
+	if len(t.stagedLogs) == 0 {
 		return
 	}
-	for _, groupID := range slices.Sorted(maps.Keys(s.stagedLogs)) {
-		if s.tickCount >= s.stagedLogs[groupID].expirationTick && s.snapshotFetches[groupID] == nil {
-			s.dropStagedLog(groupID)
+	for _, groupID := range slices.Sorted(maps.Keys(t.stagedLogs)) {
+		if t.set.tickCount >= t.stagedLogs[groupID].expirationTick && t.snapshotFetches[groupID] == nil {
+			t.dropStagedLog(groupID)
 		}
 	}
 }

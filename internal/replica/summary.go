@@ -80,7 +80,7 @@ func (r *replica) computeTotals() (totals replicaTotals) {
 // It lists those groups, and the formerly led ones whose entries are undecided.
 func (s *Set) TransferLeadershipPage(listing *Listing[uint64]) (isComplete bool) {
 	return listing.addPage(s, func(r *replica) (uint64, bool) {
-		return r.log.GroupID(), (r.leader != nil && r.transferLeadershipIfDegraded(priorityReserveLow)) || (r.leader == nil && !r.proposed.isEmpty())
+		return r.log.GroupID(), (r.leader != nil && r.leader.transferLeadershipIfDegraded(priorityReserveLow)) || (r.leader == nil && !r.proposed.isEmpty())
 	})
 }
 
@@ -115,7 +115,7 @@ func (r *replica) summarize(summary *pb.ReplicaSummary) *pb.ReplicaSummary {
 	last := r.log.GetLast()
 	summary.FirstOffset, summary.LastIndex, summary.LastTerm, summary.LastNextOffset = r.log.GetFirstOffset(), last.Index, last.Term, last.NextOffset
 	if r.leader != nil {
-		r.summarizeHealth(summary)
+		r.leader.summarizeHealth(summary)
 	}
 	summary.HasDamagedTail = r.leaderStore == 0 && !r.isClosed && (len(r.getRare().damage.payloadIndexes) > 0 || r.hasDamagedUnappliedEntry())
 	summary.WithholdsVote = !r.isClosed && r.leaderStore == 0 && r.isBehindBound()

@@ -52,7 +52,7 @@ func (r *replica) tickTakeover() bool {
 // isHandoverDue reports whether the group is idle while transfers from its leader's store still arrive.
 // It then probably waits behind maxHandoversPerTick, which the takeovers of all such groups would bypass.
 func (r *replica) isHandoverDue() bool {
-	return r.set.tickCount < r.set.handoverDueTicks[r.leaderStore] && r.log.GetLast().Index == r.getRare().takeover.initialIndex &&
+	return r.set.tickCount < r.set.stores.getHistory(r.leaderStore).handoverDueTick && r.log.GetLast().Index == r.getRare().takeover.initialIndex &&
 		r.election.degradedTicks < handoverRetryTicks
 }
 

@@ -136,7 +136,7 @@ func (s *Set) read(target Target, consistency api.Consistency, done func(*replic
 	case r.leader.waitingReadCount >= maxBarrierCount:
 		finish(api.Refusedf(api.Code_CODE_OVERLOADED, "group %s has %d reads waiting", target, maxBarrierCount))
 	default:
-		r.addBarrier(0, finish)
+		r.leader.addBarrier(0, finish)
 	}
 }
 

@@ -41,7 +41,7 @@ func (r *replica) deferWake(storeID uint64, event StoreEvent) bool {
 		r.leader.isWakeQueued, queue.leaders = true, append(queue.leaders, r)
 	}
 	if event != StoreChanged {
-		r.requestHeartbeatTo(storeID)
+		r.leader.requestHeartbeatTo(storeID)
 	}
 	return true
 }

@@ -39,7 +39,7 @@ var damageMutations = []mutation{
 	},
 	{
 		"damaged-leader-transfer", "replica/catchup.go",
-		[]edit{{"r.transferLeader(f)", ""}},
+		[]edit{{"r.leader.transferLeader(f)", ""}},
 		test{"node", "TestLeaderWithAnUnrepairedEntryLetsAnotherFillANewMember"},
 	},
 	{

@@ -72,7 +72,7 @@ var mutations = []mutation{
 	},
 	{
 		"read-index", "replica/view.go",
-		[]edit{{"r.addBarrier(0, finish)", "finish(nil)"}},
+		[]edit{{"r.leader.addBarrier(0, finish)", "finish(nil)"}},
 		test{"testing/simulation", "TestReadOnPausedFormerLeaderIsNotStale"},
 	},
 	{
@@ -82,7 +82,7 @@ var mutations = []mutation{
 	},
 	{
 		"duplicate-waits-for-commit", "replica/proposal.go",
-		[]edit{{"r.addBarrier(minIndex,", "r.addBarrier(0*minIndex,"}},
+		[]edit{{"r.leader.addBarrier(minIndex,", "r.leader.addBarrier(0*minIndex,"}},
 		test{"testing/simulation", "TestDuplicateIsAnsweredOnceCommitted"},
 	},
 	{

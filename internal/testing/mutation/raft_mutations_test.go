@@ -53,7 +53,7 @@ var raftMutations = []mutation{
 		[]edit{{"return b.previousSequence", "return b.sequence"}},
 		test{"../client", "TestDeepPipelineSurvivesALostMessage"},
 	},
-	{"no-key-read-on-worker", "replica/proposal.go", []edit{{"r.leader.keys.countReadyProposals(&leader.queue);", "len(slices.Collect(leader.queue.all()));"}}, noWorkerReads},
+	{"no-key-read-on-worker", "replica/proposal.go", []edit{{"l.keys.countReadyProposals(&l.queue);", "len(slices.Collect(l.queue.all()));"}}, noWorkerReads},
 	{"truncation-totals", "storage/logstore/truncation.go", []edit{{"truncation.Through != nil", "false"}}, noWorkerReads},
 }
 
