@@ -84,9 +84,38 @@ Creating the 1,000,000 groups took 97 s. After the restart the first status came
 The nodes used 24 to 27 cores throughout, and all were near or above their memory budgets. The guess is that the collector and the elections
 of 250,000 replicas per node starve the reports. No profile was taken, and it is not known whether the cluster recovers later. 600,000 was not measured.
 
+## The restart at a million groups
+
+A run on a machine with a load of 75 to 100 did not recover in 10 minutes, and used 12,800 CPU-seconds. Nodes could not reach *themselves*: a probe asks the meta
+replica's worker, which also ran 60,000 to 125,000 elections, and times out after 1 s. So meta leaders lost their terms, and nodes took their link for cut and handed
+over 80,000 leaderships each, which kept the workers busy. The collector was the guess above. It took a fifth of the time at first, and 45% later.
+
+| CPU-seconds of 12 nodes in the first 25 s | With etcd's Raft | With the own core | Change |
+|---|---|---|---|
+| Elections and the other work of the workers | 189 | 139 | The meta group has a worker of its own |
+| The readiness check, which visited all pending replicas in each tick | 36 | 32 | It waits a tick for each 10,000 of them |
+| The trimmer, which decoded every replica's state each 4 s | 24 | 28 | It skips the states without skipped bytes |
+| Reading the last entries, on one core | 31 | 31 | On up to 8 |
+| Reading the catalog, on 5 voters | Not separated | 36 | Decoded beside its application; no reflection on scalars; hashed keys in the change table |
+
+The own Raft core alone ended the livelock: 38 and 39 s on the same busy machine. With the first changes, single runs took 42 and 50 s at loads of 55 and 90, so that machine
+could not show what each gains. What remains is serial: the start, the catalog, building the controller, and 3,000,000 reported replicas under one lock. The route table
+had doubled that last part, with five map lookups for each reported leader, and now makes one. The leader's live heap is 2.7 GiB, of which the controller's groups are 0.63 and the routes 0.26.
+
+## Whole-cluster commands
+
+| Command | Cause | Change | Result |
+|---|---|---|---|
+| `verify` | Each entry was a direct read of whole blocks, the tables were read again a fifth of the time, and the leader held all summaries | The scrub's sequential pass reads each store once, and recounts then use the page cache, except in groups with an invalid frame. 20 batches of group IDs. | 200,000 one-record groups: 862 MiB read of 893 MiB of segments and tables, in 8.7 s. It was 66 GiB and 112 s. |
+| `group list` | The command built a map and table cells for each group; the leader sorted all names after any creation | Direct formatting; new names are merged in; pages come from the route table | 300,000 groups: 1.0 CPU-seconds in the command, from 5.8 |
+| `backup` | A directory, two syncs and three requests per group | None. It needs a format with shared files. | Linear: 1,000 groups in 0.5 s, 10,000 in 4.5 s, with about 4 KiB of memory each |
+
+A recount that streams the segments would read each byte once even if the store exceeds the page cache, but needs a second implementation of every check.
+The pass is used only if over 256 groups, and over half of all, are selected. It starts the repair of what it finds, which can precede the recount that would report it.
+
 ## Not done
 
 - A rebuild's sweeps visit all groups of the node, in a quarter of the leader's time. Cohorts of waiting groups would end that.
 - A node lists all its replicas to find the changed ones, and a lost store's directory makes each of its node's reports visit all groups.
-- The first listing after a creation sorts all names under the lock.
-- At 400,000 groups, most of a restart is the nodes' own recovery and elections, among which the meta group has no priority.
+- `status` visits every replica of every node, and `node safe-to-stop` lists those of all the node's peers.
+- A report carries each replica's descriptor, whose decoding is half of a new leader's allocations.
