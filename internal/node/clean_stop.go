@@ -31,14 +31,20 @@ func (n *Node) chooseWitnesses() []identity.Witness {
 		n.confirmation.cleanStop.AwaitsRevocation() || n.files.GetSpaceLevel() >= disk.SpaceExhausted {
 		return nil
 	}
-	peersByZone := map[string][]identity.Witness{}
+	peersByZone, unreachableCount := map[string][]identity.Witness{}, 0
 	for _, storeID := range n.listPeers() {
 		// The nodes of one zone may reboot together, and be restored together.
-		if bootID, zone := n.transport.DescribeSession(storeID); zone == "" || zone != n.config.Zone {
-			peersByZone[zone] = append(peersByZone[zone], identity.Witness{StoreID: storeID, BootID: bootID})
+		sessionBootID, zone := n.transport.DescribeSession(storeID)
+		if zone != "" && zone == n.config.Zone {
+			continue
+		}
+		// A peer that is only slow at this moment can still confirm.
+		peersByZone[zone] = append(peersByZone[zone], identity.Witness{StoreID: storeID, BootID: n.store.GetLastSeenPeerPosition(storeID).BootID})
+		if sessionBootID == 0 {
+			unreachableCount++
 		}
 	}
-	return identity.ChooseWitnesses(peersByZone)
+	return identity.ChooseWitnesses(peersByZone, unreachableCount)
 }
 
 // saveConfigurations lets the proof cover the groups that have moved. Those that it misses only wait as after a crash.
@@ -61,6 +67,23 @@ func (n *Node) saveCleanStop(witnesses []identity.Witness) {
 		n.config.Logger.Warn("cannot record the clean stop; after a reboot the replicas wait for all other voters", "error", err)
 	} else {
 		n.config.Logger.Info("recorded the clean stop", "witnesses", len(witnesses))
+	}
+}
+
+// probeAwaitedWitnesses keeps dialing the addresses of the witnesses that a revocation awaits, which may share no
+// group with this store any more. If another store answers at one, the witness's recorded boot has ended.
+func (n *Node) probeAwaitedWitnesses() {
+	for _, witnessID := range n.confirmation.cleanStop.ListAwaitedStores() {
+		witnessAddress := n.GetAddress(witnessID)
+		for storeID, address := range n.ListAddresses() {
+			if address != witnessAddress || storeID == n.storeID {
+				continue
+			}
+			n.transport.AddPeer(storeID)
+			if bootID, _ := n.transport.DescribeSession(storeID); bootID != 0 && storeID != witnessID {
+				n.recordWitnessAnswer(witnessID, 0)
+			}
+		}
 	}
 }
 

@@ -89,6 +89,30 @@ func TestRebootAfterACleanStopNeedsOnlyAMajority(t *testing.T) {
 	}
 }
 
+func TestWitnessThatWasUnreachableAtTheStopStillConfirms(t *testing.T) {
+	runStopCluster(t, pb.ClusterVersion5, func(_ *testing.T, c stopCluster) {
+		c.cutOff(c.witnesses[0])
+		time.Sleep(3 * time.Second)
+		c.subject.stopCleanly()
+		c.holder.stopOnCrashImage()
+		c.network.Heal()
+		c.subject.startAfterReboot()
+		c.requireAvailable()
+	})
+}
+
+func TestRestartBesideTwoDeadWitnessesNeedsOnlyAMajority(t *testing.T) {
+	runStopCluster(t, pb.ClusterVersion5, func(_ *testing.T, c stopCluster) {
+		c.witnesses[0].stop()
+		c.witnesses[1].stop()
+		time.Sleep(3 * time.Second)
+		c.subject.stopCleanly()
+		c.lagging.stop()
+		c.subject.start()
+		c.requireAvailable()
+	})
+}
+
 func TestCleanStopCoversTheLastMoveOfAnIdleGroup(t *testing.T) {
 	runStopCluster(t, pb.ClusterVersion5, func(_ *testing.T, c stopCluster) {
 		c.moveReplica(c.lagging, c.witnesses[0])

@@ -17,21 +17,24 @@ cluster can survive a death during a reboot, or during a plain restart, but not 
 
 ## Protocol
 
-1. The last write of a stop lists the **witnesses**: the store's peers outside its zone, each with its boot ID, or 0 if it was unreachable.
+1. The last write of a stop lists the **witnesses**: the store's peers outside its zone, each with the last boot ID that it has seen. The first version wrote 0 for a suspected peer, so one late ping cost the proof.
 2. A handshake already makes a peer store the start, and refuse every disk that lacks it. A witness **confirms** by accepting one in its recorded boot.
    One that has restarted may be an image itself, and confirms nothing.
 3. The disk's next start, and only that, is proved when all witnesses but one have confirmed.
-4. A start on the same mount sends no Raft message until two witnesses can no longer confirm: it has met them, they were unreachable at the stop, or they are declared lost.
+4. A start on the same mount sends no Raft message until two witnesses can no longer confirm: it has met them, the stop knew no boot of theirs, they are declared lost, or another store answers at their address.
    The duty outlasts crashes, and no stop replaces the list until then.
 5. Any other start needs reports from a quorum of the other voters, also for the [second proof](../bugs/storage/outdated-copy.md#fix).
 6. The proof covers a replica only if it had no doubt at the stop, and every such quorum has two witnesses. So no other voter of 3 may be in the store's zone, and one of 5 may.
 7. It covers the replica only while its witness voters, except one, report the configuration of the stop. Reports lag by at most one change, after which every
    quorum still has two witnesses. The stop checkpoints the groups that have moved, because the stored commit index of an idle one does not cover its last change.
 
-A stop writes no list if the loss of one zone, or of two nodes, would leave fewer than two witnesses. Rule 4 therefore blocks a restart only in a failure
+A stop writes no list if two witnesses are unreachable, or if the loss of one zone, or of two nodes, would leave fewer than two witnesses. Rule 4 therefore blocks a restart only in a failure
 that the cluster is not built to survive. That excludes clusters of 3 and 4, and nodes in the larger zones of a cluster of 2, 2 and 1.
 
 Nothing is sent at the stop, and witnesses keep nothing new. The only new wire field is the zone in the handshake.
+
+The last case of rule 4 came from a test: the only survivor of five, which had stopped cleanly, could not run `recover group` beside four empty nodes. It assumes that a
+process which has lost its address to another store does not regain it without a restart. If two running nodes swap an address and back, and the store is restored meanwhile, that fails.
 
 ## Model
 
@@ -40,12 +43,12 @@ had can be restored, and any peer can be restored to an image that has seen noth
 
 | Other voters, further witnesses | Starts | States |
 |---|---|---|
-| 2, 2 | 3 | 11,967 |
-| 4 with one in the store's zone, 1 | 3 | 37,626 |
-| 2 with one in the store's zone, 3 | 3 | 32,404 |
-| 2, 1 | 4 | 270,428 |
-| 2, 2; run once, since it is slow | 4 | 635,204 |
-| 4 with one in the store's zone, 1; run once | 4 | 2,288,866 |
+| 2, 2 | 3 | 15,677 |
+| 4 with one in the store's zone, 1 | 3 | 49,258 |
+| 2 with one in the store's zone, 3 | 3 | 41,972 |
+| 2, 1 | 4 | 409,694 |
+| 2, 2; run once, since it is slow | 4 | 936,759 |
+| 4 with one in the store's zone, 1; run once | 4 | 3,405,559 |
 
 Removing any of eight rules gives a counterexample, and a further test enumerates the quorums of rule 7. The model has one group and a fixed set of witnesses. It has no
 declaration of loss and no restored memory. With a fixed set, "no stop replaces the list" is redundant, because a stop that writes one has reached two witnesses.

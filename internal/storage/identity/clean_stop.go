@@ -31,21 +31,16 @@ const (
 // cleanStopHeader names the start that has stopped, and has its Record.UnprovenStartID.
 type cleanStopHeader struct{ BootID, UnprovenStartID uint64 }
 
-// Witness is a peer at the time of a clean stop. BootID is 0 if it was unreachable.
+// Witness is a peer at the time of a clean stop. BootID is its last one that the store has seen, or 0.
 type Witness struct{ StoreID, BootID uint64 }
 
-// ChooseWitnesses takes the peers outside the store's zone, by zone, in which "" stands for any. It returns nil if they cannot prove a
+// ChooseWitnesses takes the peers outside the store's zone, by zone, in which "" stands for any. It returns nil if too many are unreachable to prove a
 // start, or if a restart could not revoke their record after the loss of one zone or of two nodes, which the cluster otherwise survives.
-func ChooseWitnesses(peersByZone map[string][]Witness) (witnesses []Witness) {
-	lossCount, unreachableCount := 2, 0
+func ChooseWitnesses(peersByZone map[string][]Witness, unreachableCount int) (witnesses []Witness) {
+	lossCount := 2
 	for zone, peers := range peersByZone {
 		if witnesses = append(witnesses, peers...); zone != "" {
 			lossCount = max(lossCount, len(peers))
-		}
-	}
-	for _, witness := range witnesses {
-		if witness.BootID == 0 {
-			unreachableCount++
 		}
 	}
 	if unreachableCount >= revocationCount || len(witnesses)-lossCount < revocationCount {
@@ -122,8 +117,8 @@ func (d *Directory) LoadCleanStop(store *logstore.Store, outdatedCause string) (
 	return c, nil
 }
 
-// RecordAnswer takes the boot ID in which a store has accepted this start's handshake, or 0 if an operator has
-// declared it lost. It reports whether that has decided the proof or the revocation. c may be nil.
+// RecordAnswer takes the boot ID in which a store has accepted this start's handshake, or 0 if it is
+// declared lost or replaced. It reports whether that has decided the proof or the revocation. c may be nil.
 func (c *CleanStop) RecordAnswer(storeID, bootID uint64) (hasDecided bool) {
 	if c == nil || c.bootIDs[storeID] == 0 {
 		return false

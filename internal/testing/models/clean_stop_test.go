@@ -78,7 +78,7 @@ type peer struct {
 	role role
 	// lastStart is the one that the peer has stored in its last handshake.
 	lastStart startSet
-	// sameBootStops holds the stops that have recorded its present boot, and missedStops those that could not reach it.
+	// sameBootStops holds the stops that have recorded its present boot, and missedStops those that have recorded none.
 	sameBootStops, missedStops startSet
 	// hasMet and hasConfirmed concern the running start.
 	hasMet, hasConfirmed bool
@@ -166,7 +166,8 @@ func (m model) visitStopped(s state, visit visitFunc) {
 func (m model) visitRunning(s state, visit visitFunc) {
 	if s.startCount < m.startCount {
 		visit("crash", s.stopProcess())
-		m.visitCleanStops(s, visit)
+		m.visitCleanStops(s, false, visit)
+		m.visitCleanStops(s, true, visit)
 	}
 	for index, p := range s.peers {
 		if next := s; p.role != 0 && !p.hasMet {
@@ -204,8 +205,8 @@ func (m model) visitRunning(s state, visit visitFunc) {
 	}
 }
 
-// visitCleanStops visits the stops that reach every witness, or all but one.
-func (m model) visitCleanStops(s state, visit visitFunc) {
+// visitCleanStops visits the stops that reach every witness, or all but one, whose boot they may know from an earlier handshake.
+func (m model) visitCleanStops(s state, knowsMissedBoot bool, visit visitFunc) {
 	if s.disk.mustRevoke {
 		return
 	}
@@ -213,11 +214,15 @@ func (m model) visitCleanStops(s state, visit visitFunc) {
 		next := s.stopProcess()
 		next.disk.record, next.disk.mustRevoke = s.getCurrentStart(), true
 		for index, p := range s.peers {
-			if p.role&isWitness != 0 && index == missedIndex {
-				next.peers[index].missedStops |= next.disk.record
-			} else if p.role&isWitness != 0 {
+			switch {
+			case p.role&isWitness == 0:
+			case index != missedIndex:
 				next.peers[index] = s.meetPeer(next.peers[index])
+				fallthrough
+			case knowsMissedBoot:
 				next.peers[index].sameBootStops |= next.disk.record
+			default:
+				next.peers[index].missedStops |= next.disk.record
 			}
 		}
 		visit("stop cleanly", next)

@@ -84,10 +84,11 @@ func TestDestroyedNodeIsRebuilt(t *testing.T) {
 }
 
 func TestZoneFaults(t *testing.T) {
-	const flags = "--nodes 6 --five-replica-share 1 --import-rate 8 --fault-at 1s --fault-duration 1s --fault "
+	const flags = "--nodes 6 --import-rate 8 --fault-at 1s --fault-duration 1s --fault "
 	require.Len(t, runBenchCommand(t, flags+"zone-kill").Fault.Nodes, 2)
 	require.Len(t, runBenchCommand(t, flags+"zone-reboots").Fault.Zone.RebootSeconds, 1)
-	require.Positive(t, runBenchCommand(t, flags+"zone-reboot-kill").Fault.Zone.ServingSeconds)
+	// A starved node may leave no proof at its stop. test/reboot covers that proof.
+	require.Positive(t, runBenchCommand(t, flags+"zone-reboot-kill --serve-arg=--trust-disk").Fault.Zone.ServingSeconds)
 }
 
 func TestOngoingFaultsDelayWrites(t *testing.T) {
