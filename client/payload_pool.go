@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/payloadconn"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 )
 
 const (
@@ -24,10 +25,11 @@ const (
 
 // payloadConn is a connection of package payloadconn. One call uses it at a time.
 type payloadConn struct {
-	// Conn is socket, or TLS on it. pacedConn is Conn with paced reads.
+	// Conn is socket, or TLS on it.
 	net.Conn
-	socket, pacedConn net.Conn
-	endpointID, id    uint64
+	socket         net.Conn
+	flow           *pacing.Flow
+	endpointID, id uint64
 	// idleError passes the result of watchIdle's read to takeIdle.
 	idleError chan error
 }
@@ -162,6 +164,6 @@ func (n *node) dialPayloadConn(ctx context.Context, endpointID uint64) (*payload
 	if conn.id, err = payloadconn.Open(conn.Conn, endpointID); !stopClosing() || err != nil {
 		return nil, errors.Join(err, ctx.Err(), socket.Close())
 	}
-	conn.pacedConn = n.client.link.PaceReads(conn.Conn)
+	conn.flow = n.client.link.NewFlow(socket)
 	return conn, nil
 }

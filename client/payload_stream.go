@@ -116,11 +116,14 @@ func (s *uploadStream) SendMsg(message any) error {
 
 // writeFrame returns io.EOF if it fails, as gRPC does. The node then refuses the upload, and RecvMsg returns the cause.
 func (s *uploadStream) writeFrame(data []byte) error {
-	if s.conn != nil && payloadconn.WriteFrame(s.conn.Conn, data) == nil {
-		return nil
+	if s.conn == nil {
+		return io.EOF
 	}
-	s.releaseConn(false)
-	return io.EOF
+	if s.conn.flow.MarkSending(); payloadconn.WriteFrame(s.conn.Conn, data) != nil {
+		s.releaseConn(false)
+		return io.EOF
+	}
+	return nil
 }
 
 func (s *uploadStream) RecvMsg(message any) error {
@@ -194,7 +197,7 @@ func (s *downloadStream) receiveFirst(message any, mayReopen bool) error {
 		return err
 	}
 	if conn := s.conn; response.UsesPayloadConnection && conn != nil {
-		s.frames.Source = drainingReader{countingConn{conn.pacedConn, &s.node.receivedBytes[transferConnection]}, &s.hasEnded}
+		s.frames.Source = drainingReader{countingConn{conn.flow.PaceReads(conn.Conn), &s.node.receivedBytes[transferConnection]}, &s.hasEnded}
 		s.startReceiving(func() {
 			s.hasEnded.Store(true)
 			// Both calls fail only on a closed connection.

@@ -22,7 +22,7 @@ func (n *node) dialSocket(ctx context.Context, index int) (net.Conn, error) {
 	n.sockets[index], n.remotes[index] = conn, conn.RemoteAddr()
 	if index == transferConnection {
 		// This limits the queue that downloads build in the network. Nodes do the same for uploads.
-		conn = n.client.link.PaceReads(conn)
+		conn = n.client.link.NewFlow(conn).PaceReads(conn)
 	}
 	// gRPC gives an unwrapped socket a TCP_USER_TIMEOUT of 10 s, which retransmissions on a slow link exceed.
 	if index != controlConnection {

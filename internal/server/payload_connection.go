@@ -163,6 +163,7 @@ func (b *borrowedConnection) readUpload(buffer []byte) (sizeBytes int, _ error) 
 
 // writeDownload sends the next bytes of a download.
 func (b *borrowedConnection) writeDownload(data []byte) error {
+	b.flow.MarkSending()
 	return b.call.writeResponse(data, b.writeFrame)
 }
 

@@ -14,11 +14,16 @@ import (
 // maxControlBytes is the size below which a write is a control message, which does not wait behind other streams.
 const maxControlBytes = 1 << 10
 
+// longRoundTrip is the round trip from which Linux's automatic send buffer of 4 MiB carries less than 200 MB/s.
+const longRoundTrip = 16 * time.Millisecond
+
 // Flow is one connection's part of a Link. A nil Flow paces nothing.
 type Flow struct {
 	link        *Link
 	class       atomic.Uint32
 	isReceiving atomic.Bool
+	// needsSendBuffer is set on a long path until growSendBuffer has succeeded.
+	needsSendBuffer atomic.Bool
 	// window is guarded by link.mutex, and nil if the connection has no TCP socket.
 	window *window
 }
@@ -32,6 +37,7 @@ func (l *Link) NewFlow(conn net.Conn) *Flow {
 	if socket := getSocket(conn); socket != nil {
 		flow.window = &window{socket: socket, path: l.paths.get(conn.RemoteAddr())}
 		flow.window.measureRate(time.Now())
+		flow.needsSendBuffer.Store(flow.window.counters.minRoundTrip >= longRoundTrip)
 	}
 	flow.class.Store(uint32(scheduler.ClassImport))
 	return flow
@@ -63,11 +69,19 @@ func (f *Flow) MarkReceiving() {
 	}
 }
 
+// MarkSending lets the connection fill a long path. Writers of bulk data call it before every write.
+func (f *Flow) MarkSending() {
+	if f != nil && f.needsSendBuffer.Load() && f.window.socket.growSendBuffer() {
+		f.needsSendBuffer.Store(false)
+	}
+}
+
 // WaitToSend is Link.WaitToSend for a response to a client. One below PacketBytes does not wait, like a small write.
 func (f *Flow) WaitToSend(ctx context.Context, sizeBytes int) error {
 	if f == nil || sizeBytes < PacketBytes {
 		return nil
 	}
+	f.MarkSending()
 	return f.link.WaitToSend(ctx, scheduler.ClassRead, sizeBytes)
 }
 
@@ -80,12 +94,12 @@ func (l *Link) PaceConn(ctx context.Context, conn net.Conn) net.Conn {
 	return conn
 }
 
-// PaceReads is PaceConn for a client, whose writes the nodes' windows limit.
-func (l *Link) PaceReads(conn net.Conn) net.Conn {
-	if flow := l.NewFlow(conn); flow != nil {
-		return &receivingConn{conn, flow}
+// PaceReads is Link.PaceConn for a client, whose writes the nodes' windows limit. conn must be the connection of f.
+func (f *Flow) PaceReads(conn net.Conn) net.Conn {
+	if f == nil {
+		return conn
 	}
-	return conn
+	return &receivingConn{conn, f}
 }
 
 type receivingConn struct {
@@ -112,6 +126,7 @@ func (c *pacedConn) Write(data []byte) (writtenBytes int, err error) {
 	if len(data) < maxControlBytes {
 		return c.Conn.Write(data)
 	}
+	c.flow.MarkSending()
 	for piece := range slices.Chunk(data, c.flow.link.getPieceBytes()) {
 		if err := c.flow.link.waitToSend(c.ctx, c.flow.getClass(), len(piece), c.flow.window != nil); err != nil {
 			return writtenBytes, err

@@ -22,6 +22,7 @@ type modelSocket struct {
 
 func (s *modelSocket) readCounters() (socketCounters, error) { return s.counters, nil }
 func (s *modelSocket) setWindow(sizeBytes int)               { s.windowBytes = sizeBytes }
+func (*modelSocket) growSendBuffer() bool                    { return true }
 
 // linkModel is one FIFO link, with one connection for each of classes.
 type linkModel struct {

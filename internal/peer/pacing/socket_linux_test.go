@@ -29,14 +29,14 @@ func TestPacedConnectionSetsItsWindowAndDeliversAllBytes(t *testing.T) {
 	require.NoError(t, err)
 	defer server.Close()
 	link := NewClientLink()
-	require.Same(t, server, link.PaceReads(server), "a connection within one host is not paced")
+	require.Same(t, server, link.NewFlow(server).PaceReads(server), "a connection within one host is not paced")
 
 	sent := bytes.Repeat([]byte("payload"), 1<<20)
 	go func() {
 		_, _ = client.Write(sent) // A failure shows as missing bytes.
 		client.Close()
 	}()
-	received, err := io.ReadAll(link.PaceReads(remoteConn{server}))
+	received, err := io.ReadAll(link.NewFlow(remoteConn{server}).PaceReads(server))
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(sent, received))
 	require.Eventually(t, func() bool {
@@ -47,4 +47,32 @@ func TestPacedConnectionSetsItsWindowAndDeliversAllBytes(t *testing.T) {
 		return windowBytes >= PacketBytes && windowBytes < 2*PacketBytes
 	}, time.Minute, tickInterval, "the idle connection's window")
 	require.GreaterOrEqual(t, link.getReceiveStats().Classes[scheduler.ClassImport].GrantedBytes, int64(len(sent)/2))
+}
+
+func TestSendBufferGrowsOnlyFromItsAutomaticLimit(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer conn.Close()
+	flow := NewClientLink().NewFlow(remoteConn{conn.(*net.TCPConn)})
+	// getSizes sets the buffer as the kernel would, and returns its size before and after MarkSending.
+	getSizes := func(initialBytes int) (sizes [2]int) {
+		require.NoError(t, conn.(*net.TCPConn).SetWriteBuffer(initialBytes/2))
+		for index := range sizes {
+			require.NoError(t, getSocket(conn).(tcpSocket).Control(func(fd uintptr) {
+				sizes[index], _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF)
+			}))
+			flow.MarkSending()
+		}
+		return sizes
+	}
+	flow.needsSendBuffer.Store(true)
+	require.Equal(t, [2]int{64 << 10, 64 << 10}, getSizes(64<<10))
+	automaticBytes, manualBytes := getSendBufferLimits()
+	sizes := getSizes(automaticBytes)
+	require.Equal(t, max(sizes[0], manualBytes), sizes[1])
+	require.False(t, flow.needsSendBuffer.Load())
 }

@@ -9,3 +9,5 @@ func (tcpSocket) readCounters() (socketCounters, error) {
 }
 
 func (tcpSocket) setWindow(int) {}
+
+func (tcpSocket) growSendBuffer() bool { return true }

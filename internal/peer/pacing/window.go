@@ -16,6 +16,9 @@ type socket interface {
 	readCounters() (socketCounters, error)
 	// setWindow leaves the window to the kernel if it fails. A closed connection fails its reader.
 	setWindow(sizeBytes int)
+	// growSendBuffer raises the limit on the bytes in flight as far as the kernel permits. It returns false and changes nothing until the
+	// kernel has grown the buffer to its own limit: on a slow link, a large buffer would hide a write's progress.
+	growSendBuffer() bool
 }
 
 type socketCounters struct {
