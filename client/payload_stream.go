@@ -61,7 +61,7 @@ func (s *payloadStream) startReceiving(onEnd func()) {
 	s.received = make(chan struct{})
 	go func() {
 		defer close(s.received)
-		if s.nextError = s.ClientStream.RecvMsg(&s.next); s.nextError != nil {
+		if s.nextError = s.RecvMsg(&s.next); s.nextError != nil {
 			onEnd()
 		}
 	}()

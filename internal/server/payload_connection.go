@@ -87,9 +87,10 @@ func (c *payloadConnection) passNextUpload(ctx context.Context) bool {
 	if _, err := c.reader.WaitForFrame(); err != nil {
 		return false
 	}
+	// An upload that waits for admission has not read payload_connection_id yet. One that has failed never will.
 	select {
 	case c.hasFrames <- struct{}{}:
-	case <-time.After(transferIdleTimeout):
+	case <-time.After(commitIdleTimeout):
 		return false
 	case <-ctx.Done():
 		return false

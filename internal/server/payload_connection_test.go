@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -273,4 +274,17 @@ func TestPayloadConnectionRefusals(t *testing.T) {
 		_, _, err := writer.openPayloadConnection(leader, endpointID)
 		require.Equal(t, index == 64/8, err != nil, "connection %d: %v", index, err)
 	}
+}
+
+func TestFramesWaitForAnUploadThatIsNotAdmitted(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var wire bytes.Buffer
+		require.NoError(t, payloadconn.WriteFrame(&wire, []byte("data")))
+		c := &payloadConnection{reader: payloadconn.Reader{Source: &wire}, hasFrames: make(chan struct{}), uploadEnded: make(chan struct{})}
+		time.AfterFunc(5*transferIdleTimeout, func() { c.uploadEnded <- <-c.hasFrames })
+		require.True(t, c.passNextUpload(t.Context()))
+		require.NoError(t, payloadconn.WriteFrame(&wire, []byte("data")))
+		require.False(t, c.passNextUpload(t.Context()), "no upload takes these frames")
+	})
 }

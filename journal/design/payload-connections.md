@@ -6,7 +6,7 @@ Continues [payload-transfer](payload-transfer.md), [link-windows](link-windows.m
 
 A leader took 2.4 to 2.8 CPU-seconds per imported GiB, and plain TCP to `O_DIRECT` takes 1.2. gRPC copies a received byte from the socket's buffer into
 a frame of 16 KiB, and the node copied it from there into the chunk. In a profile of three nodes, those two copies took 10% of all CPU time. The client
-copied each byte into gRPC's write buffer, and a download was copied twice on the node and three times in the client.
+copied each byte into gRPC's write buffer, and a download was copied twice on the node and twice in the client.
 
 Shares of a node's samples with payload connections, on loopback with one group (`perf`, one run on a host that withheld CPU time):
 
@@ -55,7 +55,7 @@ Slow uploads keep their data messages of 16 KiB, because a socket's buffer would
 | 400 MiB/s, each byte downloaded twice | All nodes | 12.46, 8.42, 6.48 | 12.72, 6.22, 6.87 |
 | | Client | 6.78, 5.18, 3.93 | 5.36, 2.59, 2.79 |
 
-The client saves a third in every pair. The leader's ratio to a follower, whose code is unchanged, fell from 3.2 and 2.7 to 2.5 in the quiet pairs.
+The client saves a fifth to a half in every pair. The leader's ratio to a follower, whose code is unchanged, fell from 3.2 and 2.7 to 2.5 in the quiet pairs.
 **The targets of 1.5 and 0.7 are missed.** What remains is mostly the kernel's TCP and the wake-ups of Go's threads.
 
 Wrong guesses: that gRPC's copies were most of the gap to plain TCP, and that emulated links could run beside this measurement. Each takes about 4 cores, which spoiled a first series.
@@ -68,7 +68,7 @@ a leader's first import takes 3 to 6 s. The kernel has no netem, so a relay dela
 | Variant | MiB/s | p99 of small writes, ms |
 |---|---|---|
 | Before | 21, 21, 21 | 211, 266, 227 |
-| Payload connections, and `ready` before the followers' answers | 22, 22, 21 | 219, 272, 261 |
+| Payload connections, and `ready` before the followers' answers | 22, 21, 21 | 219, 272, 261 |
 | That, with `SO_SNDBUF` at 8 MiB | 30, 30, 29 | 257, 255, 239 |
 | That, and a round trip that spans a pause is no queue | 29, 30, 28 | 231, 253, 213 |
 | That, without receive windows; without the send rate too | 30, 30, 30; 30, 30, 30 | 247, 264, 214; 254, 247, 220 |
