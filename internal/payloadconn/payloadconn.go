@@ -2,7 +2,7 @@
 // Upload or ReadRecord call at a time, beside the call's gRPC stream. gRPC copies each received byte twice,
 // in frames of 16 KiB. Here the kernel copies it straight into the buffer that goes to the disk or the caller.
 //
-//	client: Magic | endpoint ID u64      the node process that the gRPC stream has named
+//	client: Magic | endpoint ID u64      what the gRPC stream has named: a node process and a certificate name
 //	node:   connection ID u64            or it closes the connection
 //	then, for each call that names the connection ID, from the sender of the record:
 //	        (length u32 | data)... | length 0

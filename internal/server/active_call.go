@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -29,6 +30,8 @@ type activeCall struct {
 	response memory.Charge
 	// activity follows the bytes of a gRPC call in both directions.
 	activity progress.Activity
+	// writingConn is nil unless writeResponse runs. An eviction closes it instead of caller.
+	writingConn atomic.Pointer[session]
 
 	mutex sync.Mutex
 	// abort ends the call, so that it releases its request. It is nil once the handler has returned.
@@ -246,8 +249,10 @@ func (c *activeCall) releaseResponse(sizeBytes int64) {
 	})
 }
 
-// writeResponse passes body, whose memory is charged already, in steps to write, which returns once a step has left the process.
-func (c *activeCall) writeResponse(body []byte, write func([]byte) error) error {
+// writeResponse passes body, whose memory is charged already, in steps to write, which returns once a step has left the process on conn.
+func (c *activeCall) writeResponse(conn *session, body []byte, write func([]byte) error) error {
+	c.writingConn.Store(conn)
+	defer c.writingConn.Store(nil)
 	// The byte that is charged here makes a blocked write count as a stall.
 	c.responses.Overdraw(1)
 	c.holdResponse(1, getStallDeadline(int64(len(body))))

@@ -5,6 +5,7 @@ package server
 // that have stalled on it for longest are ended, until they cover the shortage (I8).
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -105,7 +106,7 @@ func (c *activeCall) findStall(now time.Time, shortages map[*memory.Pool]memory.
 	switch {
 	case c.unsentBytes > 0 && now.After(c.sendDeadline):
 		// The handler usually holds the next message or a chunk too.
-		stalled = stalledCall{caller: c.caller, deadline: c.sendDeadline, pool: c.responses, sizeBytes: c.unsentBytes + api.MaxChunkBytes}
+		stalled = stalledCall{caller: cmp.Or(c.writingConn.Load(), c.caller), deadline: c.sendDeadline, pool: c.responses, sizeBytes: c.unsentBytes + api.MaxChunkBytes}
 	case isRequestLate && c.isReceiving:
 		stalled = request
 	case isRequestLate && c.requestBytes > 0 && shortages[request.pool].IsBlocked:

@@ -150,7 +150,8 @@ func (r *httpRead) writeMessage(response *api.ReadRecordResponse) error {
 
 // writeBody writes body, which the call's response charge or a reader's must hold.
 func (c *call) writeBody(body []byte) error {
-	return getActiveCall(c.request.Context()).writeResponse(body, func(data []byte) error {
+	active := getActiveCall(c.request.Context())
+	return active.writeResponse(active.caller, body, func(data []byte) error {
 		err := http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(transferIdleTimeout))
 		if err == nil {
 			_, err = c.writer.Write(data)

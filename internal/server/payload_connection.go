@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"hash/maphash"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -21,8 +22,7 @@ import (
 
 // payloadEndpoint holds the payload connections of this process.
 type payloadEndpoint struct {
-	// id tells a client that a new connection has reached the process that runs its call.
-	id uint64
+	seed maphash.Seed
 	// connections maps connection IDs to *payloadConnection.
 	connections sync.Map
 }
@@ -71,7 +71,7 @@ func (s *server) servePayloads(ctx context.Context, caller *session) error {
 	s.payloads.connections.Store(id, c)
 	defer s.payloads.connections.Delete(id)
 	timer := time.AfterFunc(handshakeTimeout, cancel)
-	err = payloadconn.Accept(caller.Conn, s.payloads.id, id)
+	err = payloadconn.Accept(caller.Conn, s.payloads.getID(caller), id)
 	if timer.Stop(); err != nil {
 		return err
 	}
@@ -103,12 +103,18 @@ func (c *payloadConnection) passNextUpload(ctx context.Context) bool {
 	}
 }
 
+// getID returns the endpoint ID, which is nonzero. A new connection that names it has reached the process
+// that runs the client's call, with a certificate of the same name, so that the call can borrow it.
+func (e *payloadEndpoint) getID(caller *session) uint64 {
+	return maphash.String(e.seed, caller.identity.Name) | 1
+}
+
 // getOfferedID returns the endpoint ID for the responses of call. It is 0 if another node may take part in call.
 func (e *payloadEndpoint) getOfferedID(call *grpcCall) uint64 {
 	if call.router != nil || getSession(call.ctx).origin != nil {
 		return 0
 	}
-	return e.id
+	return e.getID(call.caller)
 }
 
 // borrowedConnection is one call's use of a payload connection. The end of the call closes the connection, unless release precedes it.
@@ -165,7 +171,7 @@ func (b *borrowedConnection) readUpload(buffer []byte) (sizeBytes int, _ error) 
 // writeDownload sends the next bytes of a download.
 func (b *borrowedConnection) writeDownload(data []byte) error {
 	b.flow.MarkSending()
-	return b.call.writeResponse(data, b.writeFrame)
+	return b.call.writeResponse(b.session, data, b.writeFrame)
 }
 
 // finishDownload ends the frames of a download, whether or not the record is complete.

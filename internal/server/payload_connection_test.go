@@ -21,6 +21,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/payloadconn"
 	"github.com/milvale/sidelog/internal/testing/slow"
 )
@@ -183,6 +184,65 @@ func TestGoClientMovesDataOnPayloadConnections(t *testing.T) {
 	}
 }
 
+func TestUploadsContinueAfterGetTLSNamesAnotherCertificate(t *testing.T) {
+	t.Parallel()
+	directory := createCertificates(t).OutputDirectory
+	c := startCluster(t, Config{CertDirectory: directory})
+	c.createGroup(c.addresses[0], "team.a")
+	var config atomic.Pointer[tls.Config]
+	config.Store(c.tls)
+	ctx, goClient := newGoClient(t, client.Config{Addresses: c.addresses, GetTLS: config.Load})
+	group, err := goClient.OpenGroup(ctx, "team.a")
+	require.NoError(t, err)
+	data := generateBytes(1, 2<<20)
+	// This opens the gRPC connection, and is too small for a payload connection.
+	require.NoError(t, uploadAndDownload(ctx, group, data[:1000]))
+
+	config.Store(newTLSCaller(t, directory, "writer").tls)
+	_, err = group.UploadStream(ctx, bytes.NewReader(data))
+	require.NoError(t, err)
+	require.NoError(t, uploadAndDownload(ctx, group, data))
+}
+
+func TestEvictionOfADownloadClosesOnlyItsPayloadConnection(t *testing.T) {
+	t.Parallel()
+	budget, err := memory.NewBudget(memory.MinBudgetBytes)
+	require.NoError(t, err)
+	m := newClientMemory("node", budget)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	// Nobody accepts or reads the connections.
+	openSession := func() *session {
+		conn, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { conn.Close() })
+		return &session{Conn: conn, socket: conn.(*net.TCPConn)}
+	}
+	caller := openSession()
+	m.addSession(caller)
+	call := &grpcCall{activeCall: m.newCall(context.WithValue(t.Context(), sessionKey{}, caller))}
+	require.NoError(t, call.begin())
+	borrowed := &borrowedConnection{payloadConnection: &payloadConnection{session: openSession(), close: func() {}}, call: call}
+	var download errgroup.Group
+	download.Go(func() (err error) {
+		for data := make([]byte, progressStepBytes); err == nil; {
+			err = borrowed.writeDownload(data)
+		}
+		return err
+	})
+
+	waitUntil(t, func(check *assert.CollectT) {
+		call.update(func() { call.sendDeadline = time.Time{} })
+		m.coverShortages(map[*memory.Pool]memory.Shortage{m.responses: {SizeBytes: 1}})
+		require.Positive(check, m.evictionCount.Load())
+	})
+	_, err = caller.Write([]byte{0})
+	require.NoError(t, err, "the gRPC connection carries the client's other transfers")
+	require.Equal(t, api.Code_CODE_UNAVAILABLE, api.GetCode(download.Wait()))
+	require.Zero(t, call.getUnsentBytes())
+}
+
 // openPayloadConnection returns an error if the node refuses the connection.
 func (c testCaller) openPayloadConnection(address string, endpointID uint64) (net.Conn, uint64, error) {
 	conn, err := net.Dial("tcp", address)
@@ -235,7 +295,11 @@ func TestPayloadConnectionRefusals(t *testing.T) {
 	}
 	_, _, err := writer.openPayloadConnection(follower, endpointID)
 	require.Error(t, err, "another node")
-	conn, id, err := c.openPayloadConnection(leader, endpointID)
+	_, _, err = c.openPayloadConnection(leader, endpointID)
+	require.Error(t, err, "another certificate")
+	adminUpload, adminEndpointID := begin(directLog{api.NewLogClient(c.dial(leader))})
+	adminUpload.cancel()
+	conn, id, err := c.openPayloadConnection(leader, adminEndpointID)
 	require.NoError(t, err)
 	upload.sendConnectionID(id) // It belongs to another certificate.
 	requireRefusal(upload, api.Code_CODE_UNAVAILABLE)

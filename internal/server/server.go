@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"net/http"
 	"os"
 	"sync"
@@ -156,7 +157,7 @@ func newServer(config Config) (*server, error) {
 		config: config, budget: budget, fs: vfs.Default, httpListener: newConnListener(),
 		clientMemory: newClientMemory(config.Advertise, budget),
 		pending:      pendingConnections{capacity: min(descriptors.PendingCount, maxPendingCount)},
-		payloads:     payloadEndpoint{id: generateID()},
+		payloads:     payloadEndpoint{seed: maphash.MakeSeed()},
 	}
 	s.limits = newLimits(config, budget, descriptors, s.clientMemory)
 	s.dialer.LookupHost = config.lookupHost
