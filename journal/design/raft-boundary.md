@@ -83,7 +83,7 @@ No shortcut was deleted. S4 was the candidate, but without it two membership sce
 
 | Fault | Fix | Test |
 |---|---|---|
-| A Ready's messages were sent before its entries reached the log. A pre-vote in the same turn as an overwriting append paired the new commit index with the overwritten entry's term, and S4 would commit that entry on a receiver that had it. Only `Set.Campaign` can run in such a turn. | The log changes first, and the check compares the term. | `TestPreVoteNamesTheCommittedEntryThatArrivedInTheSameTurn` |
+| A Ready's messages were sent before its entries reached the log. A pre-vote in the same turn as an overwriting append paired the new commit index with the overwritten entry's term, and S4 would commit that entry on a receiver that had it. Only `Set.Campaign` can run in such a turn. | The log changes first, and the check compares the term. | `TestPreVoteWaitsForAndNamesTheCommittedEntryThatHasJustArrived` |
 | S4 left the member in its older term. The library acknowledges its commit index to any leader that appends below it, even one that lacks that entry (figure 8 of the paper). By my reading such acknowledgements cannot form a majority, but the match index was false. | It enters the sender's term. | `TestCommitIndexIsLearnedOnlyForAMatchingEntryAndWithTheSendersTerm` |
 | A follower that has lost acknowledged entries panicked on a heartbeat (R6), and could vote after its restart. | A heartbeat or announcement beyond the log is an `ErrDamaged`, so the store counts as lost (I7). A keepalive is no proof, because 99022a9 can send a wrong one. | `TestHeartbeatBeyondTheLogReportsLostEntries` |
 

@@ -37,7 +37,7 @@ The simulation had missed two mutants of the bypass. Both needed an unlucky cras
 | Pre-votes and rejections | At once, since they promise nothing, or after the disk | After the disk, as before. The election timers assume that a voter with a stuck disk does not encourage a new term. |
 | Appends in flight | A list of messages; a share per acknowledged entry; four parts of 2 MiB | Four parts: 40 bytes and no pointer. The share is unbounded for uneven sizes. Each append counts at least 32 KiB, which replaces the separate limit of 256 messages. |
 | Configuration | Sets of IDs, or the owner's descriptor | The descriptor. A follower never reads it in the steady state. |
-| When the owner learns of a new role | At once, or in `HandleReady` | In `HandleReady`, because it calls `Tick` and `StepDown` in the middle of its leader's code. `Receive` reports it earlier only before a new leader changes the log. |
+| When the owner learns of a new role | At once, or in `HandleReady` | In `HandleReady`, because it calls `Tick` and `StepDown` in the middle of its leader's code. An input reports it earlier only before a new term changes the log or the commit index. `LearnCommit` at first did not, and a delayed append of the same turn halted the replica as diverged. |
 
 These differ from the library on purpose. Each is stricter, or is a loss of messages:
 

@@ -82,6 +82,7 @@ func (g *Group) LearnCommit(e *Envelope) bool {
 		return false
 	}
 	g.EnterTerm(e.getSenderTerm())
+	g.reportRole()
 	g.RaiseCommit(e.SenderCommit)
 	return true
 }

@@ -35,8 +35,8 @@ type Owner interface {
 	Submit(write *logstore.Write)
 	// MarkDirty asks for a call of Group.HandleReady.
 	MarkDirty()
-	// UpdateRole reports a change of GetTerm or GetLeaderID. HandleReady calls it, and so
-	// do Receive and ReceiveSnapshot before a new leader's envelope changes the log.
+	// UpdateRole reports a change of GetTerm or GetLeaderID. HandleReady calls it, and so does any input before
+	// a new term changes the log or the commit index. So GetCommit was committed in GetTerm or an earlier term.
 	UpdateRole(hasTermChanged bool)
 	// ApplyEntries passes a range of entries that are committed, and durable on this node.
 	ApplyEntries(firstIndex, lastIndex uint64)

@@ -176,7 +176,7 @@ func TestHeartbeatBeyondTheLogReportsLostEntries(t *testing.T) {
 }
 
 // With the term of an overwritten entry, LearnCommit would commit that entry on the pre-vote's receiver.
-func TestPreVoteNamesTheCommittedEntryThatArrivedInTheSameTurn(t *testing.T) {
+func TestPreVoteWaitsForAndNamesTheCommittedEntryThatHasJustArrived(t *testing.T) {
 	m := startFollower(t)
 	m.receive(Envelope{Kind: KindAppend, From: 3, Term: 3, Index: 1, LogTerm: 1, Commit: 3, Entries: makeEntries(2, 3, 3)})
 	m.Campaign()
@@ -202,11 +202,10 @@ func TestCommitIndexIsLearnedOnlyForAMatchingEntryAndWithTheSendersTerm(t *testi
 	require.Equal(t, []Envelope{{GroupID: 2, Kind: KindAppendResponse, From: 1, To: 2, Term: 5, SenderCommit: 3}}, sent)
 }
 
-func TestCommitIndexIsNotLearnedForAnEntryThatIsAboutToBeOverwritten(t *testing.T) {
+func TestCommitIndexIsNotLearnedForAnEntryThatWasOverwrittenInTheSameTurn(t *testing.T) {
 	m := startFollower(t)
-	m.ForgetLeader()
-	m.drainReady()
 	m.receive(Envelope{Kind: KindAppend, From: 2, Term: 3, Index: 2, LogTerm: 2, Entries: makeEntries(3, 3)})
+	m.ForgetLeader() // A member with a leader learns nothing.
 	require.False(t, m.LearnCommit(&Envelope{Kind: KindPreVote, From: 3, To: 1, Term: 6, SenderCommit: 3, SenderCommitTerm: 2}))
 }
 

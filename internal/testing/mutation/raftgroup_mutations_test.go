@@ -93,6 +93,7 @@ var raftGroupMutations = []mutation{
 		newRaftGroupTest("TestCommitIndexIsLearnedOnlyForAMatchingEntryAndWithTheSendersTerm")),
 	newRaftGroupMutation("learned-commit-term", "commit.go", "g.EnterTerm(e.getSenderTerm())", "",
 		newRaftGroupTest("TestCommitIndexIsLearnedOnlyForAMatchingEntryAndWithTheSendersTerm")),
+	newRaftGroupMutation("learned-commit-reports-the-term", "commit.go", "g.reportRole()", "", test{"replica", "TestDelayedAppendInTheTurnOfALearnedCommitDoesNotHalt"}),
 	newRaftGroupMutation("learned-commit-ends-a-campaign", "commit.go", "g.campaign = nil", "", oracleComparison),
 
 	// Reads
