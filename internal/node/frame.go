@@ -6,12 +6,13 @@ import (
 
 	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/replica/raftgroup"
 )
 
 // An envelope is one Raft message of one group. A frame holds one worker's envelopes for one peer, each preceded by its length
 // as 4 bytes. An envelope starts with its group ID, so the receiving connection
 // only splits the frame among its workers, which decode into reused memory.
-// Between nodes with equally many workers, a frame goes to one worker whole.
+// Between nodes with equally many workers, a frame goes to one worker whole. A frame of an election starts with a job header (job_header.go).
 
 const (
 	envelopeLengthBytes = 4
@@ -22,39 +23,56 @@ const (
 	maxSharedEnvelopeBytes = 1 << 20
 )
 
+// openFrame collects a turn's envelopes for one peer.
+type openFrame struct {
+	data                    []byte
+	hasVoteRequest, hasVote bool
+}
+
 func (h workerHost) Send(storeID uint64, envelope *replica.Envelope) {
 	frame := h.frames[storeID]
 	if frame == nil {
-		frame = new([]byte)
+		frame = &openFrame{}
 		h.frames[storeID] = frame
 	}
-	start := len(*frame)
-	*frame = envelope.AppendTo(binary.LittleEndian.AppendUint32(*frame, 0))
-	binary.LittleEndian.PutUint32((*frame)[start:], uint32(len(*frame)-start-envelopeLengthBytes))
-	if start > 0 && len(*frame)-start > maxSharedEnvelopeBytes {
-		h.node.outbox.addFrame(storeID, copyFrame((*frame)[:start]))
-		*frame = (*frame)[start:]
+	start := len(frame.data)
+	frame.data = envelope.AppendTo(binary.LittleEndian.AppendUint32(frame.data, 0))
+	binary.LittleEndian.PutUint32(frame.data[start:], uint32(len(frame.data)-start-envelopeLengthBytes))
+	if start > 0 && len(frame.data)-start > maxSharedEnvelopeBytes {
+		h.queueFrame(storeID, frame, copyFrame(frame.data[:start]))
+		frame.data = frame.data[start:]
 	}
-	if len(*frame) >= targetFrameBytes {
+	frame.hasVoteRequest = frame.hasVoteRequest || envelope.Kind == raftgroup.KindVote
+	frame.hasVote = frame.hasVote || envelope.Kind == raftgroup.KindVoteResponse
+	if len(frame.data) >= targetFrameBytes {
 		h.flushFrame(storeID, frame)
 		h.node.flushOutbox(true)
 	}
 }
 
 // flushFrame moves a frame to the outbox. If the transport drops it, a PeerConnected event wakes the groups later.
-func (w *worker) flushFrame(storeID uint64, frame *[]byte) {
-	if len(*frame) == 0 {
+func (w *worker) flushFrame(storeID uint64, frame *openFrame) {
+	if len(frame.data) == 0 {
 		return
 	}
 	// The buffers that a worker keeps total about maxReusedBytes, however many peers it has.
 	const maxReusedBytes = 2 << 20
-	if cap(*frame) > maxReusedBytes/len(w.frames) {
-		w.node.outbox.addFrame(storeID, *frame)
-		*frame = nil
+	if cap(frame.data) > maxReusedBytes/len(w.frames) {
+		w.queueFrame(storeID, frame, frame.data)
+		frame.data = nil
 		return
 	}
-	w.node.outbox.addFrame(storeID, copyFrame(*frame))
-	*frame = (*frame)[:0]
+	w.queueFrame(storeID, frame, copyFrame(frame.data))
+	frame.data = frame.data[:0]
+}
+
+// queueFrame passes data, which holds the envelopes that frame describes, to the outbox.
+func (w *worker) queueFrame(storeID uint64, frame *openFrame, data []byte) {
+	if frame.hasVoteRequest || frame.hasVote {
+		data = append(w.node.encodeJobHeader(storeID, frame.hasVote), data...)
+		frame.hasVoteRequest, frame.hasVote = false, false
+	}
+	w.node.outbox.addFrame(storeID, data)
 }
 
 // copyFrame uses a buffer that the transport has recycled.
@@ -73,6 +91,10 @@ func splitEnvelope(frame []byte) (groupID uint64, envelope, rest []byte, err err
 
 // ReceiveFrame splits frame into runs of consecutive envelopes with the same worker, and posts each run to it.
 func (h peerHandler) ReceiveFrame(from uint64, frame []byte) error {
+	frame, err := h.consumeJobHeader(from, frame)
+	if err != nil {
+		return err
+	}
 	var owner *worker
 	run, count := frame, int64(0)
 	for len(frame) > 0 {

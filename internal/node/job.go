@@ -11,6 +11,8 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/peer/transfer"
 	"github.com/milvale/sidelog/internal/replica"
+	"github.com/milvale/sidelog/internal/storage/logstore"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 const (
@@ -22,13 +24,28 @@ const (
 // GetJobs returns the node's import jobs. Change their settings only through SetJobSettings.
 func (n *Node) GetJobs() *job.Table { return n.jobs }
 
-// SetJobSettings enforces and stores settings, unless those in effect are as new.
+// SetJobSettings enforces settings unless those in effect are as new. It does not wait for the disk, whose stall is a likely reason for a pause.
 func (n *Node) SetJobSettings(settings *pb.JobSettings) error {
+	n.settings.mutex.Lock()
+	defer n.settings.mutex.Unlock()
 	if !n.jobs.SetSettings(settings) {
 		return nil
 	}
-	return n.settings.values.saveMessage(jobSettingsValueName, settings)
+	data, err := settings.MarshalVT()
+	if err != nil {
+		return err
+	}
+	write := &logstore.Write{Listener: logstore.NewListener(func([]*logstore.Write) {
+		n.savedJobVersion.Store(max(n.savedJobVersion.Load(), settings.Version))
+		wakeup.Notify(n.reportSignal)
+	})}
+	write.SetValue(jobSettingsValueName, data)
+	n.writer.Submit(write)
+	return nil
 }
+
+// GetSavedJobVersion returns the version of the job settings that would survive a power loss.
+func (n *Node) GetSavedJobVersion() uint64 { return n.savedJobVersion.Load() }
 
 func (n *Node) saveJobActivity() error {
 	if n.GetClusterVersion() < pb.ClusterVersion5 {
@@ -46,6 +63,7 @@ func (n *Node) loadJobs() error {
 		return fmt.Errorf("load jobs: %w", err)
 	}
 	n.jobs.SetSettings(settings)
+	n.savedJobVersion.Store(settings.Version)
 	n.jobs.LoadActivity(activity.Jobs)
 	return nil
 }

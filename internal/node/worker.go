@@ -48,7 +48,7 @@ type worker struct {
 	tasks      []task
 	prefetcher prefetcher
 	// frames and writes collect one turn's output.
-	frames  map[uint64]*[]byte
+	frames  map[uint64]*openFrame
 	writes  []*logstore.Write
 	decoder replica.Decoder
 }
@@ -65,7 +65,7 @@ type task struct {
 }
 
 func newWorker(n *Node) *worker {
-	w := &worker{node: n, maxInboxBytes: getMaxInboxBytes(n.config.Memory), isScheduled: true, frames: map[uint64]*[]byte{}}
+	w := &worker{node: n, maxInboxBytes: getMaxInboxBytes(n.config.Memory), isScheduled: true, frames: map[uint64]*openFrame{}}
 	n.pool.unstoppedWorkers.Add(1)
 	w.inboxDrained, w.listener = sync.NewCond(&w.mutex), logstore.NewListener(w.postDurableWrites)
 	w.set = replica.NewSet(replica.Config{

@@ -44,6 +44,7 @@ type Node interface {
 	AddRevokedCertificates(certificates []*api.RevokedCertificate) error
 	GetJobs() *job.Table
 	SetJobSettings(settings *pb.JobSettings) error
+	GetSavedJobVersion() uint64
 	SetDraining(draining bool)
 	GetStatus() *api.NodeStatus
 	GetSpace() string

@@ -30,6 +30,7 @@ type pagedNode struct{ discardingNode }
 func (*pagedNode) StoreID() uint64                                  { return 1 }
 func (*pagedNode) ClusterID() uint64                                { return 1 }
 func (*pagedNode) GetJobs() *job.Table                              { return job.NewTable(nil) }
+func (*pagedNode) GetSavedJobVersion() uint64                       { return 0 }
 func (*pagedNode) FormerStoreIDs() []uint64                         { return nil }
 func (*pagedNode) GetStatus() *api.NodeStatus                       { return &api.NodeStatus{} }
 func (*pagedNode) ListRevokedCertificates() security.RevocationList { return nil }

@@ -36,7 +36,17 @@ The two changes were not timed separately.
 
 The node decides, and the sequencer only applies `Append.Refusal` after it has looked for a duplicate. Otherwise the retry of a saved file would be
 told that it was refused. A node confirms a version only when no stopped job has an unanswered proposal, which gives `cancel` its meaning. It does
-not wait for its own copy to be durable: a stalled disk is a likely reason to pause a job.
+not wait for its own copy to be durable: a stalled disk is a likely reason to pause a job. It reports the synced version separately, and the
+command waits until that is current on a majority of every group.
+
+At first a node that was down during a `cancel` accepted the job's records if it won an election before its next report. Now the settings travel with the votes:
+
+| Option | Verdict |
+|---|---|
+| A node refuses all jobs until it has reached the meta leader | Imports would stop without the meta group. |
+| A voter refuses a candidate with an older version | Delays elections, and so small writes, and blocks a group whose longest log is on that candidate. |
+| A vote names the version, and the new leader fetches the settings | It must refuse all jobs meanwhile, and for good if the voter dies. |
+| The frame of a vote carries the settings if the request named an older version | Chosen. They arrive with the vote or not at all. It costs other frames nothing, and an election's frames about 8 bytes. |
 
 No lease fences a node that cannot reach the meta leader, because imports must continue without the meta group. So the command cannot always
 succeed, and says when it has not.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/testing/clitest"
 	"github.com/milvale/sidelog/internal/testing/devtest"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
@@ -182,6 +183,21 @@ func TestCancellationFailsWhileAGroupMayHaveAnotherLeader(t *testing.T) {
 	devtest.StartNodes(t, majority...)
 	sh.Run("job", "cancel", "night")
 	requireRefusedEverywhere(sh, "night", http.StatusConflict, "job_cancelled")
+}
+
+func TestCancellationWaitsForTheDisksOfAMajority(t *testing.T) {
+	devtest.RunInParallel(t)
+	sh, cluster := clitest.StartCluster(t, devcluster.Config{NodeCount: 5, FaultLayer: true})
+	sh.Run("group", "create", "g")
+	clitest.WaitUntil(t, "the meta group has five voters", func() bool { return countMetaVoters(t, cluster) == 5 })
+	nodes := clitest.FindReplicaNodes(sh, cluster, "g")
+	for _, node := range nodes[:2] {
+		require.NoError(t, node.SetDiskFaults(t.Context(), faultfs.Faults{Rules: []faultfs.Rule{{Operations: devcluster.SyncOperations, Stall: true}}}))
+	}
+	sh.RequireFailure("are stored, but .*"+nodes[0].Address, "job", "cancel", "night", "--timeout", "2m")
+	require.NoError(t, nodes[0].SetDiskFaults(t.Context(), faultfs.Faults{}))
+	sh.Run("job", "cancel", "night", "--timeout", "2m")
+	require.NoError(t, nodes[1].SetDiskFaults(t.Context(), faultfs.Faults{}))
 }
 
 func countMetaVoters(t *testing.T, cluster *devcluster.Cluster) int {

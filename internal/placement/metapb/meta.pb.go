@@ -1265,9 +1265,11 @@ type ReportRequest struct {
 	// The JobSettings.version that the node enforces, or 0 while a stopped job has an unanswered append.
 	JobVersion uint64 `protobuf:"varint,45,opt,name=job_version,json=jobVersion,proto3" json:"job_version,omitempty"`
 	// Only in a session's first request.
-	JobSettings   *pb.JobSettings `protobuf:"bytes,46,opt,name=job_settings,json=jobSettings,proto3" json:"job_settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	JobSettings *pb.JobSettings `protobuf:"bytes,46,opt,name=job_settings,json=jobSettings,proto3" json:"job_settings,omitempty"`
+	// The JobSettings.version that the node has synced.
+	SavedJobVersion uint64 `protobuf:"varint,47,opt,name=saved_job_version,json=savedJobVersion,proto3" json:"saved_job_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReportRequest) Reset() {
@@ -1410,6 +1412,13 @@ func (x *ReportRequest) GetJobSettings() *pb.JobSettings {
 		return x.JobSettings
 	}
 	return nil
+}
+
+func (x *ReportRequest) GetSavedJobVersion() uint64 {
+	if x != nil {
+		return x.SavedJobVersion
+	}
+	return 0
 }
 
 // Discard permits a node to delete the files of a former store.
@@ -3979,7 +3988,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x04load\x18\x02 \x01(\x04R\x04load\x12$\n" +
 	"\vrecord_rate\x18\x03 \x01(\x04H\x00R\n" +
 	"recordRate\x88\x01\x01B\x0e\n" +
-	"\f_record_rate\"\x90\a\n" +
+	"\f_record_rate\"\xbc\a\n" +
 	"\rReportRequest\x12.\n" +
 	"\x06status\x18\x01 \x01(\v2\x16.sidelog.v1.NodeStatusR\x06status\x12\x1d\n" +
 	"\n" +
@@ -4000,7 +4009,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x15former_group_presence\x18( \x03(\v28.sidelog.internal.ReportRequest.FormerGroupPresenceEntryR\x13formerGroupPresence\x12\x1f\n" +
 	"\vjob_version\x18- \x01(\x04R\n" +
 	"jobVersion\x12@\n" +
-	"\fjob_settings\x18. \x01(\v2\x1d.sidelog.internal.JobSettingsR\vjobSettings\x1aF\n" +
+	"\fjob_settings\x18. \x01(\v2\x1d.sidelog.internal.JobSettingsR\vjobSettings\x12*\n" +
+	"\x11saved_job_version\x18/ \x01(\x04R\x0fsavedJobVersion\x1aF\n" +
 	"\x18FormerGroupPresenceEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"J\n" +

@@ -429,6 +429,7 @@ func (m *ReportRequest) CloneVT() *ReportRequest {
 	r.RevokedCertificateCount = m.RevokedCertificateCount
 	r.JobVersion = m.JobVersion
 	r.JobSettings = m.JobSettings.CloneVT()
+	r.SavedJobVersion = m.SavedJobVersion
 	if rhs := m.Status; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *api.NodeStatus }); ok {
 			r.Status = vtpb.CloneVT()
@@ -2204,6 +2205,9 @@ func (this *ReportRequest) EqualVT(that *ReportRequest) bool {
 		return false
 	}
 	if !this.JobSettings.EqualVT(that.JobSettings) {
+		return false
+	}
+	if this.SavedJobVersion != that.SavedJobVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4742,6 +4746,13 @@ func (m *ReportRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SavedJobVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SavedJobVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.JobSettings != nil {
 		size, err := m.JobSettings.MarshalToSizedBufferVT(dAtA[:i])
@@ -8061,6 +8072,9 @@ func (m *ReportRequest) SizeVT() (n int) {
 	if m.JobSettings != nil {
 		l = m.JobSettings.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SavedJobVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SavedJobVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12706,6 +12720,25 @@ func (m *ReportRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 47:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SavedJobVersion", wireType)
+			}
+			m.SavedJobVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SavedJobVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
