@@ -29,3 +29,23 @@ The default is the host part of the advertised address, because an option alone 
 stored field. On loopback all nodes share one host, which constrains nothing. `os.Hostname` differs between the containers of one machine, so it would be no better.
 
 Balancing tries the fullest store of the receiver's host as a donor. Otherwise a new drive stays empty while the fullest store's groups all have a replica on its host.
+
+## Runs
+
+`bench --fault zone-reboots`, `zone-reboot-kill` and `zone-kill` on 9 local nodes, one run each, with a timeout of 5 s. The host was shared, at load averages of 40 to 180 on
+32 cores, so the counts hold and the times are only upper bounds. No run had a failed write, import or check.
+
+| Groups, small writes/s, imports | Fault | Longest wait before, and from the fault on | Imports before and after, MiB/s |
+|---|---|---|---|
+| 1,000, 3,000, paced, tmpfs | Three zones reboot | 18, 67 ms | 35, 32 |
+| 20,000, 20,000, paced, tmpfs | Three zones reboot | 496, 557 ms | 92, 100 |
+| 20,000, 150,000, unpaced | One zone reboots, which took 33 s | 365, 1,712 ms | 118, 24 |
+| 1,000, 3,000, paced, tmpfs | A node dies 1 s before the zone's processes start | 77, 2,654 ms | 28, 24 |
+| 20,000, 20,000, paced, tmpfs | The same | 57, 3,031 ms | 105, 97 |
+| 20,000, 150,000, unpaced | The same | 2,507, 3,572 ms | 12, 4 |
+| 20,000, 20,000, paced, tmpfs | A zone is killed | 50, 500 ms | 104, 101 |
+
+The planned reboots caused no election. The full load saturated the host before the fault, so its targets of 250 ms and 80% of the imports are neither met nor refuted.
+In that run the restarted zone's catch-up delayed small writes by over a second for 15 s, and leaderships kept moving meanwhile. Look there first on separate machines.
+
+With reboots of seconds, the last zone leads three quarters of the groups at its turn, because balancing returns leaderships over 30 s.
