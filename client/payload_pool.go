@@ -130,7 +130,8 @@ func (n *node) acquirePayloadConn(ctx context.Context, endpointID uint64) *paylo
 	conn, err := n.dialPayloadConn(ctx, endpointID)
 	p.mutex.Lock()
 	if err != nil {
-		if p.connCount--; ctx.Err() == nil {
+		// A deadline counts as a failure, because calls with short ones would otherwise all end in a dial that gets no answer.
+		if p.connCount--; !errors.Is(ctx.Err(), context.Canceled) {
 			p.redialTime = time.Now().Add(payloadRedialDelay)
 		}
 	}

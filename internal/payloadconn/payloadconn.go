@@ -2,8 +2,8 @@
 // Upload or ReadRecord call at a time, beside the call's gRPC stream. gRPC copies each received byte twice,
 // in frames of 16 KiB. Here the kernel copies it straight into the buffer that goes to the disk or the caller.
 //
-//	client: Magic | endpoint ID u64      what the gRPC stream has named: a node process and a certificate name
-//	node:   connection ID u64            or it closes the connection
+//	client: Magic | endpoint ID u64            what the gRPC stream has named: a node process and a certificate name
+//	node:   answerMagic | connection ID u64    or it closes the connection
 //	then, for each call that names the connection ID, from the sender of the record:
 //	        (length u32 | data)... | length 0
 //
@@ -12,6 +12,7 @@
 package payloadconn
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -22,19 +23,34 @@ import (
 const (
 	// Magic starts a payload connection. No HTTP, HTTP/2, TLS or peer stream starts with its first byte.
 	Magic = "\x01SIDELOG"
+	// answerMagic tells a node from a proxy that answers with an HTTP status or with HTTP/2 settings.
+	answerMagic = "\x02SIDELOG"
 	// Protocol is the ALPN identifier of a payload connection.
 	Protocol = "sidelog-payload"
 
 	headerBytes = 4
 )
 
-func encodeHello(endpointID uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte(Magic), endpointID)
+func appendID(prefix string, id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte(prefix), id)
+}
+
+// readExpected fails unless the next bytes of conn are expected.
+func readExpected(conn io.Reader, expected []byte) error {
+	actual := make([]byte, len(expected))
+	_, err := io.ReadFull(conn, actual)
+	if err == nil && !bytes.Equal(actual, expected) {
+		err = fmt.Errorf("payload connection starts with %x, expected %x", actual, expected)
+	}
+	return err
 }
 
 // Open is the client's side of the handshake.
 func Open(conn io.ReadWriter, endpointID uint64) (connectionID uint64, err error) {
-	if _, err = conn.Write(encodeHello(endpointID)); err == nil {
+	if _, err := conn.Write(appendID(Magic, endpointID)); err != nil {
+		return 0, err
+	}
+	if err = readExpected(conn, []byte(answerMagic)); err == nil {
 		err = binary.Read(conn, binary.BigEndian, &connectionID)
 	}
 	return connectionID, err
@@ -42,15 +58,11 @@ func Open(conn io.ReadWriter, endpointID uint64) (connectionID uint64, err error
 
 // Accept is the node's side of the handshake. It fails unless the client names endpointID.
 func Accept(conn io.ReadWriter, endpointID, connectionID uint64) error {
-	expected := encodeHello(endpointID)
-	hello := make([]byte, len(expected))
-	if _, err := io.ReadFull(conn, hello); err != nil {
-		return err
+	err := readExpected(conn, appendID(Magic, endpointID))
+	if err == nil {
+		_, err = conn.Write(appendID(answerMagic, connectionID))
 	}
-	if string(hello) != string(expected) {
-		return fmt.Errorf("payload connection starts with %x, expected %x", hello, expected)
-	}
-	return binary.Write(conn, binary.BigEndian, connectionID)
+	return err
 }
 
 // WriteFrame sends data in one system call if conn is a TCP connection. Empty data ends the call's frames.

@@ -4,12 +4,39 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
+
+func TestOpenAcceptsOnlyTheAnswerOfItsNode(t *testing.T) {
+	const endpointID, connectionID = 7, 9
+	type connection struct {
+		io.Reader
+		io.Writer
+	}
+	var hello, answer bytes.Buffer
+	_, err := Open(connection{&answer, &hello}, endpointID)
+	require.ErrorIs(t, err, io.EOF)
+	echo := hello.String()
+	require.Error(t, Accept(connection{strings.NewReader(echo), &answer}, endpointID+1, connectionID))
+	require.NoError(t, Accept(connection{&hello, &answer}, endpointID, connectionID))
+	id, err := Open(connection{&answer, io.Discard}, endpointID)
+	require.NoError(t, err)
+	require.EqualValues(t, connectionID, id)
+
+	for name, foreignAnswer := range map[string]string{
+		"HTTP/1.1":              "HTTP/1.1 400 Bad Request\r\n\r\n",
+		"empty HTTP/2 SETTINGS": "\x00\x00\x00\x04\x00\x00\x00\x00\x00",
+		"echo":                  echo,
+	} {
+		_, err := Open(connection{strings.NewReader(foreignAnswer), io.Discard}, endpointID)
+		require.ErrorContains(t, err, "payload connection starts with", name)
+	}
+}
 
 func TestReaderSeparatesCallsAndReportsEveryCut(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
