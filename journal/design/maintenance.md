@@ -13,6 +13,9 @@ The health check asks the nodes and can take seconds, so it runs without the loc
 group's present configuration has no majority outside the reserved stores. A move within a zone passes through four voters with two in that zone. So a learner counts
 as a voter while its group has an action in flight, and none is promoted beside another reserved voter afterwards.
 
+A review's random simulation found two more ways to lose that majority. `group set --replicas 3` could pass through four voters with both of the reserved zone, and a new group of 5
+had three there in a cluster of 3, 1 and 1. Now an unreserved voter stays while the majority needs it, one whose removal may be in flight does not count, and such a creation is refused.
+
 | Option | Why not |
 |---|---|
 | One reservation at a time | Hosts that share no group can reboot together, and the check needs the union anyway. |

@@ -9,6 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
@@ -69,14 +70,16 @@ func (c *Controller) CheckReservable(storeIDs []uint64) error {
 	for g := range c.listRepresentatives() {
 		var stoppedAddresses []string
 		voterCount, isAffected := 0, false
+		mayRemoveVoter := g.busy && g.config.CountVoters() > len(g.target)
 		for _, member := range g.config.Members {
 			isRequested := slices.Contains(storeIDs, member.StoreId)
-			isStopped := isRequested || c.getOrAddStore(member.StoreId).isUnderMaintenance()
-			if member.Learner && (!isStopped || !g.busy) {
-				continue
-			}
-			if voterCount, isAffected = voterCount+1, isAffected || isRequested; isStopped {
-				stoppedAddresses = append(stoppedAddresses, c.GetAddress(member.StoreId))
+			if isRequested || c.isReserved(member.StoreId) {
+				if !member.Learner || g.busy {
+					voterCount, isAffected = voterCount+1, isAffected || isRequested
+					stoppedAddresses = append(stoppedAddresses, c.GetAddress(member.StoreId))
+				}
+			} else if !member.Learner && (!mayRemoveVoter || slices.Contains(g.target, member.StoreId)) {
+				voterCount++
 			}
 		}
 		if isAffected && len(stoppedAddresses) > (voterCount-1)/2 {
@@ -100,9 +103,20 @@ func (c *Controller) SetMaintenance(storeIDs []uint64, ttl time.Duration) (nodes
 	return nodes
 }
 
+func (t *storeTable) isReserved(storeID uint64) bool {
+	return t.getOrAddStore(storeID).isUnderMaintenance()
+}
+
+func (t *storeTable) countReserved(storeIDs []uint64) int {
+	return len(storeIDs) - len(slices.DeleteFunc(slices.Clone(storeIDs), t.isReserved))
+}
+
 // defersPromotion reports whether the learner on storeID would be a further reserved voter, which no check has counted.
 func (c *Controller) defersPromotion(g *group, storeID uint64) bool {
-	return c.getOrAddStore(storeID).isUnderMaintenance() && slices.ContainsFunc(g.config.Members, func(member *pb.Member) bool {
-		return !member.Learner && c.getOrAddStore(member.StoreId).isUnderMaintenance()
-	})
+	return c.isReserved(storeID) && c.countReserved(catalog.ListVoters(g.config)) > 0
+}
+
+// defersRemoval reports whether voters would have no majority outside the reserved stores without the one on storeID.
+func (c *Controller) defersRemoval(voters []uint64, storeID uint64) bool {
+	return !c.isReserved(storeID) && c.countReserved(voters) > (len(voters)-2)/2
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -95,6 +96,86 @@ func TestMoveWithinAReservedZoneAddsNoVoterThere(t *testing.T) {
 	require.Equal(t, map[string]int{"0": 1, "1": 1, "2": 1}, s.countVotersByZone(group))
 	s.run(time.Minute)
 	s.requireConverged()
+}
+
+func TestNoGroupIsCreatedWithItsMajorityUnderMaintenance(t *testing.T) {
+	s := newZonedSimulation(t, 1, 0, 3, 1, 1)
+	s.activateLatestVersion()
+	require.NoError(t, s.reserveZone("0", time.Hour))
+	_, err := s.controller.CreateGroup("wide", 5)
+	require.ErrorContains(t, err, "3 of its 5 replicas would be on nodes under maintenance")
+	s.createGroups(1)
+}
+
+func TestReservationDoesNotCountAVoterThatIsBeingRemoved(t *testing.T) {
+	for _, zone := range []string{"0", "1", "2"} {
+		s := newZonedSimulation(t, 1, 5, 2, 2, 2)
+		s.activateLatestVersion()
+		for name := range s.controller.groupsByName {
+			_, _ = s.controller.SetReplicaCount(name, 0, 3) // It refuses the meta group.
+		}
+		s.afterPlan = func() { _ = s.reserveZone(zone, time.Hour) }
+		for range 100 {
+			s.controller.SetMaintenance(s.controller.ListReservedStores(), 0)
+			s.step()
+			s.requireMajoritiesOutsideMaintenance()
+		}
+		s.requireConverged()
+	}
+}
+
+// requireMajoritiesOutsideMaintenance checks the present voters of every group.
+func (s *simulation) requireMajoritiesOutsideMaintenance() {
+	for _, group := range s.groups {
+		voters := catalog.ListVoters(group.config)
+		if reservedCount := s.controller.countReserved(voters); reservedCount > (len(voters)-1)/2 {
+			s.t.Fatalf("%d of the %d voters of group %q are reserved", reservedCount, len(voters), group.config.Name)
+		}
+	}
+}
+
+func TestEveryGroupKeepsAMajorityOutsideMaintenanceDuringRandomOperations(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			zoneSizes := [][]int{{3, 3, 2}, {3, 1, 1}, {4, 3, 2, 1}, {2, 2, 2}, {1, 1, 1, 1, 1, 1, 1}}[seed%5]
+			s := newZonedSimulation(t, seed, 4*int(seed%3), zoneSizes...)
+			s.activateLatestVersion()
+			for range 20 {
+				s.runMaintenanceOperation()
+				for range 1 + s.random.IntN(30) {
+					s.step()
+					s.requireMajoritiesOutsideMaintenance()
+				}
+			}
+			s.controller.SetMaintenance(s.controller.ListReservedStores(), 0)
+			s.run(time.Minute)
+			s.requireConverged()
+		})
+	}
+}
+
+// runMaintenanceOperation ignores refusals.
+func (s *simulation) runMaintenanceOperation() {
+	zone, replicaCount := s.nodes[s.random.IntN(len(s.nodes))].status.Zone, 3+2*s.random.IntN(2)
+	switch s.random.IntN(7) {
+	case 0:
+		_ = s.reserveZone(zone, time.Hour)
+	case 1, 2:
+		for _, name := range slices.Sorted(maps.Keys(s.controller.groupsByName)) {
+			_, _ = s.controller.SetReplicaCount(name, 0, replicaCount)
+		}
+	case 3:
+		_, _ = s.controller.CreateGroup(fmt.Sprint("group-", s.controller.nextGroupID), replicaCount)
+		s.run(2 * campaignDelay) // A simulated group does not campaign by itself after a restart of the controller.
+	case 4:
+		s.addNode().status.Zone = zone
+		s.activateLatestVersion()
+	case 5:
+		s.restartController()
+	default:
+		s.controller.SetMaintenance(s.controller.ListReservedStores(), 0)
+	}
 }
 
 func TestStatusReportsACrowdedHostUntilItsReplicasHaveMoved(t *testing.T) {

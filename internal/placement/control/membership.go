@@ -249,7 +249,7 @@ func (c *Controller) findSurplusMember(g *group) (surplusID uint64) {
 			demotedID = storeID
 		case member.Learner, !c.isLive(storeID) && len(voters) > len(g.target):
 			return storeID
-		case c.countLive(voters) > len(g.target):
+		case c.countLive(voters) > len(g.target) && !c.defersRemoval(voters, storeID):
 			counts := c.allocator.CountNeighbors(voters, storeID)
 			rank := 2 * (counts[allocator.ZoneLevel]*len(voters) + counts[allocator.HostLevel])
 			if storeID == g.leader {
