@@ -129,7 +129,7 @@ func measureAppend(request *api.AppendRequest) (costBytes int64, err error) {
 }
 
 func isSideloaded(request *api.AppendRequest) bool {
-	return len(request.Records) == 1 && len(request.Records[0].Data) >= api.SideloadThresholdBytes
+	return !request.IsOffsetProbe && len(request.Records) == 1 && len(request.Records[0].Data) >= api.SideloadThresholdBytes
 }
 
 // startAppend passes request to the node without blocking. done runs exactly once.
