@@ -94,6 +94,7 @@ func isUnavailability(err error) bool {
 		return slices.Contains([]api.Code{
 			api.Code_CODE_TIMEOUT, api.Code_CODE_UNAVAILABLE, api.Code_CODE_DISK_FULL, api.Code_CODE_DAMAGED,
 			api.Code_CODE_TRUNCATED, api.Code_CODE_INTERNAL,
+			api.Code_CODE_OVERLOADED, // A client refuses an append that would miss its deadline.
 		}, failure.Code)
 	}
 	return err == nil || errors.Is(err, backup.ErrNoProgress) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
