@@ -87,6 +87,13 @@ func (n *Node) probeAwaitedWitnesses() {
 	}
 }
 
+// OmitWitnesses takes stores whose present boot has ended, so that they can confirm no image of the last stop.
+func (n *Node) OmitWitnesses(storeIDs []uint64) {
+	for _, storeID := range storeIDs {
+		n.recordWitnessAnswer(storeID, 0)
+	}
+}
+
 // recordWitnessAnswer takes the arguments of identity.CleanStop.RecordAnswer. It does not block.
 func (n *Node) recordWitnessAnswer(storeID, bootID uint64) {
 	stop := n.confirmation.cleanStop

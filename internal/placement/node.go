@@ -34,6 +34,7 @@ type Node interface {
 	SetListedGeneration(generation uint64) error
 	RecordUnusedGroupIDs(firstID, endID uint64)
 	OmitLostStores(ctx context.Context, storeIDs []uint64) error
+	OmitWitnesses(storeIDs []uint64)
 	IsStoreAwaited(storeID uint64) bool
 	SetAddresses(addresses map[uint64]string) error
 	ListAddresses() map[uint64]string

@@ -21,7 +21,7 @@ cluster can survive a death during a reboot, or during a plain restart, but not 
 2. A handshake already makes a peer store the start, and refuse every disk that lacks it. A witness **confirms** by accepting one in its recorded boot.
    One that has restarted may be an image itself, and confirms nothing.
 3. The disk's next start, and only that, is proved when all witnesses but one have confirmed.
-4. A start on the same mount sends no Raft message until two witnesses can no longer confirm: it has met them, the stop knew no boot of theirs, they are declared lost, or another store answers at their address.
+4. A start on the same mount sends no Raft message until two witnesses can no longer confirm: it has met them, the stop knew no boot of theirs, they are declared lost, decommissioned and silent, or another store answers at their address.
    The duty outlasts crashes, and no stop replaces the list until then.
 5. Any other start needs reports from a quorum of the other voters, also for the [second proof](../bugs/storage/outdated-copy.md#fix).
 6. The proof covers a replica only if it had no doubt at the stop, and every such quorum has two witnesses. So no other voter of 3 may be in the store's zone, and one of 5 may.
@@ -53,6 +53,9 @@ had can be restored, and any peer can be restored to an image that has seen noth
 Removing any of eight rules gives a counterexample, and a further test enumerates the quorums of rule 7. The model has one group and a fixed set of witnesses. It has no
 declaration of loss and no restored memory. With a fixed set, "no stop replaces the list" is redundant, because a stop that writes one has reached two witnesses.
 The first version restored peers at any step, and ran out of 12 GB. A restore matters only just before a handshake that the peer would refuse.
+
+`node/clean_stop_random_test.go` restores real stores while their group moves. Uniformly random partitions found no mutant in 120 seeds. With one voter that alone
+gets the records, and is cut off before the last restore, 100 seeds find the mutants of rules 2, 3 and 4.
 
 `node/clean_stop_test.go` has a test and a mutant for each rule on real stores, and `chaos` has the fault `rollback-clean-stop`.
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/milvale/sidelog/internal/testing/clitest"
 	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 // The survivor's witnesses never answer again, and new stores have their addresses.
@@ -24,4 +25,28 @@ func TestOnlySurvivorOfACleanStopRecoversTheCluster(t *testing.T) {
 	sh.Run("recover", "group", "--all", "--accept-data-loss")
 	sh.WithInput("second").Run("append", "events")
 	require.Equal(t, "first\nsecond\n", sh.Run("read", "events", "--from", "0"))
+}
+
+func TestNodeVotesAfterItsWitnessesWereDecommissioned(t *testing.T) {
+	devtest.RunInParallel(t)
+	sh, cluster := clitest.StartFiveNodesWith(t, devcluster.Config{ExtraArgs: []string{"--dead-after", "4s"}})
+	stopped, remaining := cluster.Nodes[0], cluster.Nodes[1]
+	stopUntilRecorded(t, stopped)
+	sh = sh.Via(remaining)
+	for range 4 {
+		sh.AddNode(cluster)
+	}
+	clitest.WaitUntil(t, "the new nodes are live", func() bool { return sh.CountLiveNodes() >= 8 })
+	for _, witness := range cluster.Nodes[2:5] {
+		sh.Run("node", "decommission", witness.Address, "--wait")
+		require.NoError(t, witness.Stop())
+	}
+	devtest.StartNodes(t, stopped)
+	// A group of 5 has a replica on the emptiest of the six nodes, once that is live.
+	clitest.WaitUntil(t, "the node leads a new group", func() bool {
+		_, _, _ = sh.TryRun("group", "delete", "events", "--force")
+		sh.Run("group", "create", "events", "--replicas", "5")
+		_, _, err := sh.TryRun("group", "move-leader", "events", stopped.Address)
+		return err == nil
+	})
 }

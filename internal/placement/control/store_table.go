@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/milvale/sidelog/api"
@@ -121,6 +122,19 @@ func (t *storeTable) GetAddress(storeID uint64) string {
 // isDead reports whether the store has been silent for long enough to lose its replicas.
 func (t *storeTable) isDead(s *store) bool {
 	return !s.live && !s.isUnderMaintenance() && t.now.Sub(s.lastReport) >= t.deadAfter
+}
+
+// ListDepartedStores returns the stores at addresses that are decommissioned, and have stopped reporting.
+func (t *storeTable) ListDepartedStores(addresses []string) (storeIDs []uint64) {
+	if len(addresses) == 0 {
+		return nil
+	}
+	for storeID, s := range t.stores {
+		if s.record.State == api.NodeState_NODE_STATE_DECOMMISSIONED && t.now.Sub(s.lastReport) > livenessTimeout && slices.Contains(addresses, s.record.Address) {
+			storeIDs = append(storeIDs, storeID)
+		}
+	}
+	return storeIDs
 }
 
 // IsRemovalPending reports whether a live store has yet to destroy a replica of the group.

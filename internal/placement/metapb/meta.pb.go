@@ -1505,6 +1505,8 @@ type ReportResponse struct {
 	MayLackReplicas bool `protobuf:"varint,41,opt,name=may_lack_replicas,json=mayLackReplicas,proto3" json:"may_lack_replicas,omitempty"`
 	// The stores at the request's awaited addresses that an operator has declared lost.
 	LostStoreIds []uint64 `protobuf:"fixed64,50,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
+	// Those that are decommissioned, and have stopped reporting.
+	DepartedStoreIds []uint64 `protobuf:"fixed64,51,rep,packed,name=departed_store_ids,json=departedStoreIds,proto3" json:"departed_store_ids,omitempty"`
 	// Absent if the request has its version.
 	JobSettings   *pb.JobSettings `protobuf:"bytes,45,opt,name=job_settings,json=jobSettings,proto3" json:"job_settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1663,6 +1665,13 @@ func (x *ReportResponse) GetMayLackReplicas() bool {
 func (x *ReportResponse) GetLostStoreIds() []uint64 {
 	if x != nil {
 		return x.LostStoreIds
+	}
+	return nil
+}
+
+func (x *ReportResponse) GetDepartedStoreIds() []uint64 {
+	if x != nil {
+		return x.DepartedStoreIds
 	}
 	return nil
 }
@@ -4016,7 +4025,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
-	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xf4\a\n" +
+	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xa2\b\n" +
 	"\x0eReportResponse\x12'\n" +
 	"\x0fsession_expired\x18\x01 \x01(\bR\x0esessionExpired\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12+\n" +
@@ -4036,7 +4045,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\rnext_group_id\x18\x1e \x01(\x04R\vnextGroupId\x12(\n" +
 	"\x10unread_group_ids\x18( \x03(\x04R\x0eunreadGroupIds\x12*\n" +
 	"\x11may_lack_replicas\x18) \x01(\bR\x0fmayLackReplicas\x12$\n" +
-	"\x0elost_store_ids\x182 \x03(\x06R\flostStoreIds\x12@\n" +
+	"\x0elost_store_ids\x182 \x03(\x06R\flostStoreIds\x12,\n" +
+	"\x12departed_store_ids\x183 \x03(\x06R\x10departedStoreIds\x12@\n" +
 	"\fjob_settings\x18- \x01(\v2\x1d.sidelog.internal.JobSettingsR\vjobSettings\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +

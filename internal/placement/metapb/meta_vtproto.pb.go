@@ -595,6 +595,11 @@ func (m *ReportResponse) CloneVT() *ReportResponse {
 		copy(tmpContainer, rhs)
 		r.LostStoreIds = tmpContainer
 	}
+	if rhs := m.DepartedStoreIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DepartedStoreIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2382,6 +2387,15 @@ func (this *ReportResponse) EqualVT(that *ReportResponse) bool {
 	}
 	for i, vx := range this.LostStoreIds {
 		vy := that.LostStoreIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.DepartedStoreIds) != len(that.DepartedStoreIds) {
+		return false
+	}
+	for i, vx := range this.DepartedStoreIds {
+		vy := that.DepartedStoreIds[i]
 		if vx != vy {
 			return false
 		}
@@ -5054,6 +5068,17 @@ func (m *ReportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DepartedStoreIds) > 0 {
+		for iNdEx := len(m.DepartedStoreIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DepartedStoreIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DepartedStoreIds)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
 	}
 	if len(m.LostStoreIds) > 0 {
 		for iNdEx := len(m.LostStoreIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -8205,6 +8230,9 @@ func (m *ReportResponse) SizeVT() (n int) {
 	}
 	if len(m.LostStoreIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LostStoreIds)*8)) + len(m.LostStoreIds)*8
+	}
+	if len(m.DepartedStoreIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DepartedStoreIds)*8)) + len(m.DepartedStoreIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13640,6 +13668,58 @@ func (m *ReportResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostStoreIds", wireType)
+			}
+		case 51:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DepartedStoreIds = append(m.DepartedStoreIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DepartedStoreIds) == 0 {
+					m.DepartedStoreIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DepartedStoreIds = append(m.DepartedStoreIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DepartedStoreIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
