@@ -121,9 +121,10 @@ func (b Budget) GetLimitBytes(replicaCount int) int64 {
 // GetShareBytes returns the size of share, which never changes while the node runs.
 func (b Budget) GetShareBytes(share Share) int64 {
 	baseBytes, addedBytes := cmp.Or(b.baseBytes, defaultBudgetBytes), int64(0)
-	if share == Routes {
+	switch share {
+	case Routes:
 		return baseBytes / shareDenominator / 6
-	} else if share == Clients {
+	case Clients:
 		addedBytes = (b.GetLimitBytes(0) - baseBytes) / 5 * 4
 	}
 	if share >= Appends {
