@@ -74,18 +74,23 @@ func (t *Table) getOrAddJob(jobID string) *job {
 		j.useTime = time.Now()
 		return j
 	}
-	var oldest *job
-	for _, j := range t.jobs {
-		isInUse := j.proposalCount+len(j.transfers)+len(j.waiters) > 0 || j.cancelReservation != nil
-		if len(t.jobs) >= maxJobCount && !isInUse && (oldest == nil || j.useTime.Before(oldest.useTime)) {
-			oldest = j
-		}
-	}
-	if oldest != nil {
-		delete(t.jobs, oldest.id)
+	if len(t.jobs) >= t.evictionCount {
+		t.evictIdleJobs()
 	}
 	t.jobs[jobID] = &job{id: jobID, useTime: time.Now(), transfers: map[*Transfer]struct{}{}}
 	return t.jobs[jobID]
+}
+
+// evictIdleJobs keeps maxJobCount jobs, or those in use if they are more. A client may give each of its appends another job ID.
+func (t *Table) evictIdleJobs() {
+	idle := slices.DeleteFunc(slices.Collect(maps.Values(t.jobs)), func(j *job) bool {
+		return j.proposalCount+len(j.transfers)+len(j.waiters) > 0 || j.cancelReservation != nil
+	})
+	slices.SortFunc(idle, func(a, b *job) int { return a.useTime.Compare(b.useTime) })
+	for _, j := range idle[:min(len(idle), max(len(t.jobs)-maxJobCount, 0))] {
+		delete(t.jobs, j.id)
+	}
+	t.evictionCount = len(t.jobs) + max(len(t.jobs), maxJobCount)
 }
 
 // CountSaved returns the records and bytes of all jobs since the process started.
@@ -99,6 +104,7 @@ func (t *Table) CountSaved() (fileCount, sizeBytes uint64) {
 func (t *Table) ListActivity(now time.Time) (parts []*api.Job) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.evictIdleJobs()
 	for id, j := range t.jobs {
 		// The ID in an earlier release's import key can hold any bytes.
 		part := &api.Job{

@@ -25,7 +25,9 @@ type Table struct {
 	settings     *pb.JobSettings
 	settingsByID map[string]*api.Job
 	jobs         map[string]*job
-	reserve      Reserver
+	// evictionCount is the size of jobs from which a new one calls evictIdleJobs.
+	evictionCount int
+	reserve       Reserver
 	// waiterCount is the sum of the jobs' waiters.
 	waiterCount int
 	// savedFileCount and savedBytes cover all jobs since the process started.

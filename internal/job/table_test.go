@@ -246,3 +246,19 @@ func TestStateTellsAKilledImporterFromAFinishedOne(t *testing.T) {
 		requireJob(api.JobState_JOB_STATE_IDLE, 0)
 	})
 }
+
+func TestBurstOfJobsIsForgotten(t *testing.T) {
+	table := NewTable(func() {})
+	var proposals []*Proposal
+	for index := range 20 * maxJobCount {
+		proposal, _ := table.Admit(fmt.Sprint(index), 1, true)
+		proposals = append(proposals, proposal)
+	}
+	table.SetSettings(&pb.JobSettings{Version: 1, Jobs: []*api.Job{{JobId: "0", State: api.JobState_JOB_STATE_CANCELLED}}})
+	table.ListActivity(time.Now())
+	require.Zero(t, table.GetEnforcedVersion(), "a job with an unanswered proposal stays")
+	for _, proposal := range proposals {
+		proposal.Finish(1)
+	}
+	require.Len(t, table.ListActivity(time.Now()), maxJobCount)
+}
