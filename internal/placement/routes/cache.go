@@ -170,7 +170,8 @@ func (c *Cache) answerCalls(ctx context.Context, calls []*call) {
 	}
 	c.dropChangedEntries(response)
 	for _, next := range calls {
-		next.directory, next.catalogVersion = c.directory, response.CatalogVersion
+		// A repeated lookup keeps entries of its first fetch, and so its version.
+		next.directory, next.catalogVersion = c.directory, cmp.Or(next.catalogVersion, response.CatalogVersion)
 		if next.query != nil {
 			next.page = response.Pages[queryIndexes[newQueryKey(next.query)]]
 		}

@@ -223,6 +223,28 @@ func TestLookupSeesEveryEarlierChange(t *testing.T) {
 	}
 }
 
+func TestLookupHasTheCatalogVersionOfItsOldestEntry(t *testing.T) {
+	m := newModel(1)
+	m.createGroup("unchanged")
+	m.createGroup("replaced")
+	var catalogVersion uint64
+	cache := NewCache(func(_ context.Context, request *metapb.FetchRoutesRequest) (*metapb.FetchRoutesResponse, error) {
+		response := m.table.Fetch(request)
+		catalogVersion++
+		response.CatalogVersion = catalogVersion
+		return response, nil
+	}, 1<<20)
+	go cache.Run(t.Context())
+	names := []string{"unchanged", "replaced"}
+	_, err := cache.Resolve(t.Context(), names)
+	require.NoError(t, err)
+	m.createGroup("replaced")
+	response, err := cache.Resolve(t.Context(), names)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, catalogVersion, "the outdated entry needs a second fetch")
+	require.EqualValues(t, 2, response.CatalogVersion)
+}
+
 func TestLookupsShareBoundedFetches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m, names := newModel(0), make([]string, 1000)
