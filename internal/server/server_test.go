@@ -124,6 +124,8 @@ func TestNodeIsHealthyButNotReadyDuringRecovery(t *testing.T) {
 	require.Contains(t, string(c.send("GET", config.Advertise, "/metrics", nil).body), "sidelog_ready 0")
 	page := c.send("GET", config.Advertise, "/", nil).requireStatus(http.StatusServiceUnavailable)
 	require.Regexp(t, `(?s)^<!doctype html>.*is recovering`, string(page.body))
+	// The script replaces <main> once the node is ready.
+	require.Regexp(t, `(?s)<main>.*is recovering.*</main>`, string(page.body))
 	require.Contains(t, string(page.body), statusPageScript)
 }
 

@@ -322,3 +322,14 @@ func TestRedactionLeavesNoUnreadableName(t *testing.T) {
 	require.Equal(t, "public", status.Overview.LargestGroups[0].Group)
 	require.EqualValues(t, 2, status.Overview.Consumers.PassedCursorCount)
 }
+
+func TestImportRateIncludesTheJobsThatAreNotListed(t *testing.T) {
+	o := &api.Overview{Traffic: &api.Traffic{}}
+	var jobs []*api.Job
+	for range maxListedCount + 1 {
+		jobs = append(jobs, &api.Job{BytesPerSecond: 100})
+	}
+	SetJobs(o, jobs)
+	require.Len(t, o.Jobs, maxListedCount)
+	require.EqualValues(t, 100*len(jobs), o.Traffic.ImportBytesPerSecond)
+}
