@@ -57,7 +57,7 @@ func (s *appendStream) takeReady(recycled []*pipeline) []*pipeline {
 func (s *appendStream) runSender(wake <-chan struct{}) {
 	var session *appendSession
 	var ready []*pipeline
-	message := newOutgoingMessage()
+	message, sendTime := newOutgoingMessage(), time.Now()
 	message.lastRequestID = s.baseRequestID
 	for {
 		select {
@@ -69,8 +69,8 @@ func (s *appendStream) runSender(wake <-chan struct{}) {
 		if session == nil || session.hasEnded() {
 			session, err = openAppendSession(s.node, s.connectionIndex)
 		} else {
-			time.Sleep(s.node.client.getSendDelay(message.callCount))
-			message.callCount = 0
+			time.Sleep(s.node.client.getSendDelay(message.load))
+			message.load, sendTime = sendLoad{duration: time.Since(sendTime)}, time.Now()
 		}
 		ready = s.takeReady(ready)
 		if err != nil {
@@ -103,8 +103,8 @@ type outgoingMessage struct {
 	// senders holds the pipeline of each request. Their IDs are consecutive and end at lastRequestID.
 	senders       []*pipeline
 	lastRequestID uint64
-	// callCount counts the calls that were added since the last getSendDelay.
-	callCount int
+	// load counts what was added since the last getSendDelay.
+	load sendLoad
 	// header is reused for every request.
 	header *api.AppendRequest
 
@@ -122,7 +122,7 @@ func (m *outgoingMessage) isFull() bool { return len(m.encoded) >= maxMessageByt
 
 // add encodes one attempt of b and returns its request ID.
 func (m *outgoingMessage) add(p *pipeline, b *batch) uint64 {
-	m.callCount += len(b.calls)
+	m.load.callCount += len(b.calls)
 	b.settings.fillOptions(m.header.Options)
 	producer := m.header.Options.Producer
 	producer.Id, producer.Sequence, producer.MinOffset = p.producerID, b.sequence, b.bound.minOffset
@@ -133,6 +133,7 @@ func (m *outgoingMessage) add(p *pipeline, b *batch) uint64 {
 // addRequest sets the group and the request ID of header.
 func (m *outgoingMessage) addRequest(p *pipeline, records []byte, header *api.AppendRequest) uint64 {
 	m.lastRequestID++
+	m.load.requestCount++
 	header.Group, header.GroupId, header.RequestId = p.group.name, p.group.id, m.lastRequestID
 	m.encoded = appendRequest(m.encoded, records, header)
 	m.senders = append(m.senders, p)

@@ -72,3 +72,41 @@ with up to 1.7 CPU-seconds of assists, and a profile showed 5% in `madvise` unde
 through the heap's size. A busy node now keeps its limit unless the budget falls. Collections start below their goal, and every 20 to 25 s instead of 8, because the heap grows to 5 times its live size.
 
 Sent frames were 12% of the allocated bytes, and are recycled. The decoded request, the batch and the proposal are another 20%, and are not: they would save about 0.3 µs (estimated).
+
+## The landed code
+
+3c33cc3e (the core and the flat replica, without the rest of this entry) against 6ee8ea20, in three alternating runs with short windows. The host withheld
+74 and 151 vCPU-seconds from the first pair, and at most 12 from the others. To save time, the runs skipped the final read-back and `verify`. No request failed.
+
+| Load | Before | After |
+|---|---|---|
+| 12 nodes, 60,000/s, 6 s: µs, p50, p99 | 70.6, 11.8, 24; 63.7, 7.3, 12; 64.5, 7.1, 12 | 49.8, 9.5, 18; 57.7, 7.7, 14; 56.7, 7.6, 14 |
+| Main job, 15 s: MiB/s@p99 | 756@22, 662@24, 799@19 | 732@23, 789@20, 787@21 |
+| 512 in flight: writes/s | 100,700; 124,000; 121,000 | 106,800; 121,600; 123,600 |
+
+The other loads ran only with the later commit. "Earlier" is the build of the variants, with Q and A and the client's former period, 40 minutes before.
+
+| Load | Earlier | After |
+|---|---|---|
+| 200,000 groups, 24 s and 55 s: p99; RSS | 28, 23, 231; 3.4 GiB | 26, 19, 22; 5.1 GiB |
+| 600,000/s: p99 | 528, 24, 27 | 1,319, 31, 30 |
+| 300,000/s, uniform: p99 | 27, 21, 24 | 53, 28, 32 |
+| 16 clients, sizes with a mean of 512 B, 5 s: µs, p99 | | 21.7, 25; 24.7, 15; 24.5, 15 |
+
+- **The client's period of 4 ms probably cost the two high rates about 5 ms at the p99** (the two columns did not alternate). A node releases their batches early anyway, and a burst of 400 requests queues there. A stream with more than
+  64 requests a millisecond therefore keeps the period of 1 ms. **That correction has not been timed.**
+- The load of 3 nodes at 150,000/s and the idle median were lost to a mistake in my script.
+  Two pairs on the busy machine, on tmpfs, gave 22.4 and 24.6 µs for d1cbda5b, and 12.5 and 12.9 for the final code with the core. Their idle medians were 1.09 and 1.03 ms, against 0.89 and 1.07.
+- On 12 nodes the sum gains 11%, where the variants promised a fifth. They deferred reads too, and their client always waited 4 ms. The landed deferral was not timed by itself;
+  six pairs on the busy machine were too noisy to show a difference.
+- Sixteen clients merge few appends, and each sends its own messages. The gain of the client's period is one of few, busy clients.
+
+## What limits each target
+
+| Target | Reached | Limit |
+|---|---|---|
+| 12 µs on 3 nodes | About 13 | Workers are half of a node, and a fifth of that is the prefetch and the lookup of the replica. The committer is 16%. A tick of 8 ms reaches 12. |
+| 45 µs on 12 nodes | 57 | Workers are a quarter. The scheduler and its monitor take 23%, commits 17% and peer connections 14%, all per packet or commit. A tick of 8 ms takes off a quarter. |
+| 600,000/s and 300,000/s within 25 ms | At the edge | Probably the commits of three nodes on one disk; not profiled. One run in three at 600,000/s built a backlog. |
+| 2 KB per replica | About 3.1, and the catalog's share | The replica takes 1.8 KB in its size class, its descriptor 0.5 and a third of a leader 0.4. The collector still scans about 8 objects. |
+| 8 µs in the client | 14 with the load generator and its readers; 8.5 at 600,000/s | By a profile, the library and its connections are about 55% of that process. Each write touches its group on three cores. |
