@@ -102,6 +102,9 @@ The own Raft core alone ended the livelock: 38 and 39 s on the same busy machine
 could not show what each gains. What remains is serial: the start, the catalog, building the controller, and 3,000,000 reported replicas under one lock. The route table
 had doubled that last part, with five map lookups for each reported leader, and now makes one. The leader's live heap is 2.7 GiB, of which the controller's groups are 0.63 and the routes 0.26.
 
+On a quiet machine, with all changes (commit 0479a549), three restarts took 24, 27 and 24 s, of which 16 to 18 s passed before a meta leader served. Failovers took 3.2, 4.6 and 4.8 s.
+`status` took 0.3 to 0.4 s, `group list` 4.3 to 5.4 s, and `verify` 53 s, in which it read 2.8 GiB. The changes were not timed one by one.
+
 ## Whole-cluster commands
 
 | Command | Cause | Change | Result |

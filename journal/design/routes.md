@@ -52,3 +52,19 @@ A listing scans the whole table for any selection, 20,000 changes per page. An i
 Opening is mostly the client's own work: 13 us and 1.5 KiB per handle, against 2.5 us on the nodes. The two channels and the closure that most handles never use are now
 created on demand. Handles stay cached for the client's life. Weak references were considered, but a program that opens a group for each request would then lose
 its producer ID and its route for an outage of the meta group.
+
+## Results
+
+One quiet 32-core machine, with all clients in one process, and the two commits in turns. Each client opens 1,000 groups, except the 300, which open all. Another client appends 2,000 records/s.
+
+| | d1cbda5b | 0479a549 |
+|---|---|---|
+| 3,000 clients, 20,000 groups, 6 nodes | 8.0, 8.5, 8.9 s | 3.7, 3.5, 3.5 s |
+| CPU-seconds of the busiest node | 18, 19, 20 | 7, 6, 6 |
+| The appends' p99 in the worst second | 70, 66, 97 ms | 55, 44, 50 ms |
+| 300 clients, 20,000 groups (one run) | 14.8 s | 5.0 s |
+| 3,000 clients, 1,000,000 groups, 12 nodes | Not run | 6.8, 8.9, 7.8 s |
+| The appends' p99 in the worst second | | 243, 717, 393 ms |
+
+The later commit also has the own Raft core and other changes. The latency bound is missed. The clients use 44 to 53 CPU-seconds of the same machine, and the million groups were
+measured 13 s after a restart, with a p99 of 29 to 106 ms before the first client; the causes were not separated. In one such run, 6 of the 3,000 clients got routes that were marked as stale, as after a fetch that takes over 750 ms.
