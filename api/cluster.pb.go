@@ -186,7 +186,7 @@ type Route struct {
 	HasDeletionAttempt bool `protobuf:"varint,12,opt,name=has_deletion_attempt,json=hasDeletionAttempt,proto3" json:"has_deletion_attempt,omitempty"`
 	// Node addresses of the replicas that do not vote yet, or no longer.
 	Learners []string `protobuf:"bytes,13,rep,name=learners,proto3" json:"learners,omitempty"`
-	// The highest Raft term and writer epoch that the replicas have reported to the meta leader. 0 before a report.
+	// The Raft term of the last leader, and the highest writer epoch, that the replicas have reported to the current meta leader. 0 before such a report.
 	Term          uint64 `protobuf:"varint,14,opt,name=term,proto3" json:"term,omitempty"`
 	Epoch         uint64 `protobuf:"varint,15,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -48,6 +48,10 @@ At first a node that was down during a `cancel` accepted the job's records if it
 | A vote names the version, and the new leader fetches the settings | It must refuse all jobs meanwhile, and for good if the voter dies. |
 | The frame of a vote carries the settings if the request named an older version | Chosen. They arrive with the vote or not at all. It costs other frames nothing, and an election's frames about 8 bytes. |
 
+One window remains in theory: a node that cannot reach the meta leader wins an election just before its voter gets the settings, and the former leader
+has not yet reported that it lost both followers. Eight runs with that partition, 0.5 to 1.3 s before the command, did not produce it; a node
+that is cut off from the meta leader drains, which probably let the other follower win. Reporting every follower's term would close it, at three times the reports of an election.
+
 No lease fences a node that cannot reach the meta leader, because imports must continue without the meta group. So the command cannot always
 succeed, and says when it has not.
 
