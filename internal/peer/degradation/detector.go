@@ -93,6 +93,8 @@ type Detector struct {
 	uploadStreak                                 slowUploadStreak
 	hasPeerEvidence, hasSymptom, isDiskSaturated bool
 	state                                        state
+	// fullDiskTime is the last time at which a full disk was the evidence.
+	fullDiskTime time.Time
 }
 
 // NewDetector returns the detector of a healthy node.
@@ -242,15 +244,19 @@ func (d *Detector) updateState(now time.Time, peers []*peerState, local LocalSta
 	if len(reports) >= minPeerCount {
 		evidence = cmp.Or(local.PayloadFailure, evidence, findDiskEvidence(d.commitSummary, reports))
 	}
-	d.hasSymptom = evidence != ""
+	if GetCause(evidence) == CauseFull {
+		d.fullDiskTime = now
+	}
+	// Imports soon fill what a truncation frees. Without this hysteresis, each node of a full cluster would often seem the only full one.
+	d.hasSymptom = evidence != "" || now.Sub(d.fullDiskTime) < minHoldTime
 	clusterCounts := countClusterDegradation(peers)
 	d.counts = clusterCounts.direct
 	switch {
-	case d.hasSymptom && !clusterCounts.areSymptomsWidespread():
+	case evidence != "" && !clusterCounts.areSymptomsWidespread():
 		d.state.markDegraded(now, evidence)
 	case clusterCounts.isDegradationWidespread():
 		d.state.retractDegradation()
-	case d.hasSymptom && d.state.IsDegraded():
+	case evidence != "" && d.state.IsDegraded():
 		// Symptoms on many nodes move nothing, so they do not bring this node's leaderships back either.
 		d.state.markDegraded(now, evidence)
 	case d.state.hasHoldExpired(now) && !local.IsCatchingUp:

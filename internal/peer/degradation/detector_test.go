@@ -1,6 +1,7 @@
 package degradation
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -260,4 +261,21 @@ func TestBusyNodeThatThrottlesItsLinkHasNoThinLink(t *testing.T) {
 	m.injectFault(conditions{delay: busyDelay}, 15*time.Second, 0)
 	m.injectFault(conditions{delay: busyDelay, bulkRate: fullRate / 20}, time.Minute, 0)
 	require.Empty(t, m.listEverDegraded())
+}
+
+// Imports fill the space that each truncation frees, so the disks of a full cluster cross the limit many times.
+func TestDisksThatAlternateAtTheLimitDoNotFlap(t *testing.T) {
+	for _, nodeCount := range []int{3, 6, 20} {
+		m, random := newModel(nodeCount), rand.New(rand.NewPCG(1, 2))
+		m.runFor(3 * time.Second)
+		for range 1500 {
+			for _, n := range m.nodes {
+				n.payloadFailure = []string{"", CauseFull.FormatReason("no space")}[random.IntN(2)]
+			}
+			m.runFor(200 * time.Millisecond)
+		}
+		for _, n := range m.nodes {
+			require.LessOrEqual(t, n.GetStatus().DegradationCount, uint64(1), "%d nodes", nodeCount)
+		}
+	}
 }
