@@ -53,18 +53,31 @@ func (s *Store) ScrubEntries(groupID, firstIndex uint64, maxBytes int) (result S
 // ScrubSegments reads all segments sequentially, and returns by group the entries in frames that are altered or
 // unreadable, even with an error. ScrubEntries tells which of them are damaged. pace is as in ScrubIndex.
 func (s *Store) ScrubSegments(pace func(sizeBytes int) error) (map[uint64][]*pb.EntryRange, error) {
-	return s.scrubSegments(false, pace)
+	return collectSuspects(func(visit entryVisitFunc) error { return s.segments.Scrub(false, pace, visit) })
+}
+
+// ScrubSegmentBatch is ScrubSegments for one batch of a pass. endNumber and nextEndNumber are as in segmentlog.Log.ScrubBatch.
+// Each batch also scans the index, so it holds at least twice the index's size.
+func (s *Store) ScrubSegmentBatch(endNumber uint64, pace func(sizeBytes int) error) (suspects map[uint64][]*pb.EntryRange, nextEndNumber uint64, err error) {
+	const minBatchBytes = 1 << 30
+	suspects, err = collectSuspects(func(visit entryVisitFunc) (err error) {
+		nextEndNumber, err = s.segments.ScrubBatch(endNumber, max(minBatchBytes, 2*s.GetTableBytes()), pace, visit)
+		return err
+	})
+	return suspects, nextEndNumber, err
 }
 
 // ListSuspectEntries is ScrubSegments for the segments whose first damage a read, a rewrite,
 // the start or ScrubSegments has met since the last call. Without any, it does no I/O.
 func (s *Store) ListSuspectEntries(pace func(sizeBytes int) error) (map[uint64][]*pb.EntryRange, error) {
-	return s.scrubSegments(true, pace)
+	return collectSuspects(func(visit entryVisitFunc) error { return s.segments.Scrub(true, pace, visit) })
 }
 
-func (s *Store) scrubSegments(onlyNewDamage bool, pace func(sizeBytes int) error) (map[uint64][]*pb.EntryRange, error) {
+type entryVisitFunc = func(groupID, index uint64)
+
+func collectSuspects(scrub func(entryVisitFunc) error) (map[uint64][]*pb.EntryRange, error) {
 	suspects := map[uint64][]*pb.EntryRange{}
-	err := s.segments.Scrub(onlyNewDamage, pace, func(groupID, index uint64) { suspects[groupID] = appendIndex(suspects[groupID], index) })
+	err := scrub(func(groupID, index uint64) { suspects[groupID] = appendIndex(suspects[groupID], index) })
 	for _, ranges := range suspects {
 		slices.SortFunc(ranges, func(a, b *pb.EntryRange) int { return cmp.Compare(a.First, b.First) })
 	}

@@ -18,19 +18,47 @@ import (
 // With onlyNewDamage it reads only the segments in which damage has been noticed, each
 // once, so that one failed read leads to the repair of a whole segment (I13).
 func (l *Log) Scrub(onlyNewDamage bool, pace func(sizeBytes int) error, visit func(groupID, index uint64)) error {
-	c := &scrub{log: l, pace: pace, visit: visit, invalid: map[uint64][]byteRange{}}
-	var segments []*segment
+	return l.scrubSegments(l.selectSegments(func(s *segment) bool {
+		isSelected := !onlyNewDamage || (s.hasDamage.Load() && !s.isScrubbed)
+		s.isScrubbed = s.isScrubbed || (isSelected && onlyNewDamage)
+		return isSelected
+	}), pace, visit)
+}
+
+// ScrubBatch is Scrub for the last minBytes of the segments whose numbers are below endNumber. It returns the endNumber of the
+// next batch. A pass starts with 0, and has ended at 0. Batches descend, so that a pass ends however fast the log grows.
+func (l *Log) ScrubBatch(endNumber uint64, minBytes int64, pace func(sizeBytes int) error, visit func(groupID, index uint64)) (uint64, error) {
+	segments := l.selectSegments(func(s *segment) bool { return endNumber == 0 || s.number < endNumber })
+	first, nextEndNumber := len(segments), uint64(0)
+	l.mutex.Lock()
+	for ; first > 0 && minBytes > 0; first-- {
+		minBytes -= segments[first-1].sizeBytes
+	}
+	l.mutex.Unlock()
+	if first > 0 {
+		nextEndNumber = segments[first-1].number + 1
+	}
+	return nextEndNumber, l.scrubSegments(segments[first:], pace, visit)
+}
+
+// selectSegments returns in ascending order the live segments that isSelected accepts. It holds Log.mutex during those calls.
+func (l *Log) selectSegments(isSelected func(*segment) bool) (segments []*segment) {
 	l.mutex.Lock()
 	for _, s := range l.segments {
-		if !s.isObsolete && (!onlyNewDamage || (s.hasDamage.Load() && !s.isScrubbed)) {
-			segments, s.isScrubbed = append(segments, s), s.isScrubbed || onlyNewDamage
+		if !s.isObsolete && isSelected(s) {
+			segments = append(segments, s)
 		}
 	}
 	l.mutex.Unlock()
+	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	return segments
+}
+
+func (l *Log) scrubSegments(segments []*segment, pace func(sizeBytes int) error, visit func(groupID, index uint64)) error {
 	if len(segments) == 0 {
 		return nil
 	}
-	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	c := &scrub{log: l, pace: pace, visit: visit, invalid: map[uint64][]byteRange{}}
 	for _, s := range segments {
 		if err := c.scanSegment(s); err != nil {
 			return err

@@ -43,3 +43,23 @@ func TestFailedReadLeadsToOneScrubOfItsSegment(t *testing.T) {
 	require.Len(t, l.listSuspects(true), framesPerSegment)
 	require.Empty(t, l.listSuspects(true))
 }
+
+func TestScrubBatchesCoverEachSegmentOnceWhileTheLogGrows(t *testing.T) {
+	l := startTestLog(t)
+	l.commitFrames(3*framesPerSegment + 2)
+	l.writeCheckpoint()
+	expected := [][]uint64{{3*framesPerSegment + 1}, {3 * framesPerSegment}, {framesPerSegment + 1}, {3}}
+	for _, indexes := range expected {
+		l.damageEntry(1, indexes[0])
+	}
+	var endNumber uint64
+	for batchIndex, expectedIndexes := range expected {
+		var indexes []uint64
+		var err error
+		endNumber, err = l.ScrubBatch(endNumber, 1, func(int) error { return nil }, func(_, index uint64) { indexes = append(indexes, index) })
+		require.NoError(t, err)
+		require.Equal(t, expectedIndexes, indexes)
+		require.Equal(t, batchIndex == len(expected)-1, endNumber == 0)
+		l.commitFrames(2 * framesPerSegment)
+	}
+}
