@@ -91,6 +91,7 @@ func TestControllerUsesTheDeviceWithinTheTarget(t *testing.T) {
 		"two syncs on 12 nodes":        {12, 3000, 2500, 30 * ms, func(m *model) { m.extraPassCount = 5 }},
 		"two slow syncs":               {1, 500, 350, 40 * ms, func(m *model) { m.extraPassCount, m.getSyncDelay = 5, makeConstantDelay(6*ms) }},
 		"two syncs beside stalls":      {3, 3000, 2100, 60 * ms, func(m *model) { m.extraPassCount, m.stallBytes = 5, 100*mebibyte }},
+		"starved device":               {3, 3000, 1400, 250 * ms, func(m *model) { m.extraPassCount, m.stallBytes, m.stallDistance = 5, 100*mebibyte, 70*ms }},
 		"default target":               {3, 500, 450, 25 * ms, func(*model) {}},
 		"followers":                    {3, 500, 450, 25 * ms, func(m *model) { m.isFollower = true }},
 		"latency elsewhere":            {3, 500, 450, 25 * ms, func(m *model) { m.getOtherDelay = makeConstantDelay(12 * ms) }},

@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,19 +72,78 @@ func TestStalledCommitStopsBulkRequestsBriefly(t *testing.T) {
 		for range 100 {
 			require.NoError(t, disk.Run(t.Context(), chunkRequest, func() error { time.Sleep(ms); return nil }))
 		}
-		require.Equal(t, 112800*time.Microsecond, time.Since(startTime))
+		require.Equal(t, 108725*time.Microsecond, time.Since(startTime))
+	})
+}
+
+// A commit of a node that shares its disk can be slow because of the others. It gets a longer pause, but only if that is rare.
+func TestRareSlowCommitStopsBulkRequestsLonger(t *testing.T) {
+	runWithDisk(t, func(t *testing.T, disk *Disk) {
+		measurePause := func() time.Duration {
+			startTime := time.Now()
+			disk.BeginCommit()
+			defer disk.EndCommit()
+			require.NoError(t, disk.Run(t.Context(), chunkRequest, func() error { return nil }))
+			defer time.Sleep(ms)
+			return time.Since(startTime)
+		}
+		for range 1500 {
+			measureTickWait(disk)
+		}
+		require.Equal(t, 37600*time.Microsecond, measurePause())
+		require.Less(t, measurePause(), 7*ms)
+	})
+}
+
+func TestRequestThatWouldDelayTheNextCommitWaitsForIt(t *testing.T) {
+	runWithDisk(t, func(t *testing.T, disk *Disk) {
+		var writers sync.WaitGroup
+		ctx, cancel := context.WithCancel(t.Context())
+		for range 20 {
+			writers.Go(func() {
+				for disk.Run(ctx, chunkRequest, func() error { time.Sleep(5 * ms); return nil }) == nil {
+				}
+			})
+		}
+		for index := range 100 {
+			measureTickWait(disk)
+			if index >= 10 {
+				require.Zero(t, disk.GetStats().InFlightBytes, "a second request would end 3 ms after tick %d", index)
+			}
+		}
+		cancel()
+		writers.Wait()
+	})
+}
+
+func TestCommitsCarryNoBulkWritesAfterAnOversizedOne(t *testing.T) {
+	runWithDisk(t, func(t *testing.T, disk *Disk) {
+		measureDelay := func(costBytes int64) time.Duration {
+			request := Request{Class: ClassAppend, CostBytes: costBytes, IsCommit: true}
+			require.NoError(t, disk.Run(t.Context(), request, func() error {
+				disk.BeginCommit()
+				time.Sleep(time.Duration(costBytes) * time.Second / initialCommitRate)
+				disk.EndCommit()
+				return nil
+			}))
+			endTime := time.Now()
+			require.NoError(t, disk.Run(t.Context(), request, func() error { return nil }))
+			return time.Since(endTime)
+		}
+		require.Zero(t, measureDelay(disk.GetCommitBytes(4*mebibyte)*9/10))
+		require.InDelta(t, 13*ms, measureDelay(4*mebibyte), float64(ms))
 	})
 }
 
 // Degradation detection tells a saturated disk from a slow node by these statistics.
 func TestSaturatedDiskReportsItsDrainAndLimitedTime(t *testing.T) {
 	runWithDisk(t, func(t *testing.T, disk *Disk) {
-		for startTime := time.Now(); time.Since(startTime) < 3*baselineWindow; disk.GetStats() {
+		for startTime := time.Now(); time.Since(startTime) < 6*probePeriod; disk.GetStats() {
 			measureTickWait(disk)
 		}
 		require.Less(t, disk.GetStats().AddedDelay, ms/100)
 		for range 100 {
-			running, waiting := disk.Submit(Request{CostBytes: 2 * mebibyte}), disk.Submit(Request{CostBytes: 2 * mebibyte})
+			running, waiting := disk.Submit(Request{CostBytes: defaultBoundBytes}), disk.Submit(Request{CostBytes: defaultBoundBytes})
 			disk.BeginCommit()
 			time.Sleep(4 * ms)
 			running.Release()
@@ -97,7 +158,7 @@ func TestSaturatedDiskReportsItsDrainAndLimitedTime(t *testing.T) {
 
 func TestQuorumRequestsLeaveNoDebt(t *testing.T) {
 	runWithDisk(t, func(t *testing.T, disk *Disk) {
-		disk.control.rateLimit, disk.control.capacity = 20*mebibyte, 20*mebibyte
+		disk.limiter.limit = 20 * mebibyte
 		for range 90 {
 			require.NoError(t, disk.Run(t.Context(), Request{Class: ClassQuorum, CostBytes: mebibyte}, func() error { time.Sleep(ms); return nil }))
 		}
@@ -108,5 +169,5 @@ func TestQuorumRequestsLeaveNoDebt(t *testing.T) {
 }
 
 func TestHighTargetKeepsThePeriodShort(t *testing.T) {
-	require.Equal(t, maxPeriod, New(time.Second).NewDisk().control.period)
+	require.Equal(t, maxPeriod, New(time.Second).NewDisk().period)
 }

@@ -53,8 +53,9 @@ type model struct {
 	writers []Request
 	// getSyncDelay returns the device's latency without queueing, at a time since the start.
 	getSyncDelay func(elapsed time.Duration) time.Duration
-	// stallBytes, if set, is what another program writes at once, at random times with a mean distance of 0.7 s.
-	stallBytes int64
+	// stallBytes, if set, is what another program writes at once, at random times with a mean distance of stallDistance.
+	stallBytes    int64
+	stallDistance time.Duration
 	// hasGaps says that no bulk request arrives in the last 250 ms of every 730 ms.
 	hasGaps bool
 	// extraPassCount is the number of round trips to the device, beyond the first, that a commit takes. A tenth take half as many more.
@@ -76,7 +77,7 @@ type modelResult struct {
 
 func newDiskModel(nodeCount int, mibPerSecond float64) model {
 	return model{
-		device: &modelDevice{mibPerSecond: mibPerSecond}, nodeCount: nodeCount,
+		device: &modelDevice{mibPerSecond: mibPerSecond}, nodeCount: nodeCount, stallDistance: 700 * ms,
 		writers:       slices.Repeat([]Request{{Class: ClassImport, CostBytes: mebibyte}}, 18),
 		getSyncDelay:  func(time.Duration) time.Duration { return ms / 2 },
 		getOtherDelay: func(time.Duration) time.Duration { return 0 },
@@ -102,7 +103,7 @@ func (m model) run(t *testing.T) modelResult {
 		var goroutines sync.WaitGroup
 		goroutines.Go(func() {
 			for random := rand.New(rand.NewPCG(3, 0)); m.stallBytes > 0 && ctx.Err() == nil; m.device.writeBytes(m.stallBytes) {
-				time.Sleep(time.Duration(random.ExpFloat64() * float64(700*ms)))
+				time.Sleep(time.Duration(random.ExpFloat64() * float64(m.stallDistance)))
 			}
 		})
 		for node := range m.nodeCount {

@@ -26,7 +26,7 @@ type Request struct {
 	ShareBytes int64
 	// MaxHoldTime, if set, releases the permit that long after its grant, for a holder that may stall.
 	MaxHoldTime time.Duration
-	// IsCommit says that a commit writes the bytes, so a Disk neither drains them nor delays the commit for them.
+	// IsCommit says that a commit writes the bytes, so a Disk neither counts them against its bound nor delays the commit for them.
 	IsCommit bool
 	// OnGrant, if set, is called on a new goroutine if the permit is granted after Submit has returned.
 	OnGrant func()
@@ -245,6 +245,9 @@ func (q *Queue) grantLocked(now time.Time, p *Permit, heldBytes int64) {
 	q.virtualTime = class.virtualTime
 	class.virtualTime += float64(costBytes) / classes[p.request.Class].weight
 	class.grantedTag = max(class.grantedTag, p.finishTag)
+	if q.disk != nil {
+		q.disk.recordGrantLocked(p)
+	}
 	class.runningCount++
 	class.stats.GrantedCount++
 	class.stats.GrantedBytes += costBytes

@@ -10,9 +10,6 @@ import (
 // minBulkBatchBytes amortizes the cost of a sync on a slow disk.
 const minBulkBatchBytes = 256 << 10
 
-// permitTimeout keeps a commit that waits for space from stopping the flushes and rewrites that free it (I15).
-const permitTimeout = 250 * time.Millisecond
-
 // writerPacing connects a Writer to the disk's queue. The Writer cannot wait for a permit,
 // because small writes share its batches, so it commits only small writes until the permit is granted.
 type writerPacing struct {
@@ -30,7 +27,7 @@ type writerPacing struct {
 func (p *writerPacing) addBulkWrites(batch []*Write, smallBytes int, bulk *bulkQueue) []*Write {
 	if p.permit == nil {
 		p.costBytes = bulk.measureBatch(min(max(p.queue.GetCommitBytes(bulk.sizeBytes), minBulkBatchBytes, int64(smallBytes)), maxBatchBytes/2))
-		p.permit = p.queue.Submit(scheduler.Request{Class: scheduler.ClassAppend, CostBytes: p.costBytes, IsCommit: true, MaxHoldTime: permitTimeout, OnGrant: p.onGrant})
+		p.permit = p.queue.Submit(scheduler.Request{Class: scheduler.ClassAppend, CostBytes: p.costBytes, IsCommit: true, OnGrant: p.onGrant})
 	}
 	select {
 	case <-p.permit.Granted():
@@ -38,7 +35,7 @@ func (p *writerPacing) addBulkWrites(batch []*Write, smallBytes int, bulk *bulkQ
 		return bulk.take(batch, p.costBytes)
 	default:
 		if batch = bulk.take(batch, 0); len(bulk.order) == 0 {
-			// No batch would release the permit, and it could hold the whole bound.
+			// No batch would release the permit.
 			p.permit.Release()
 			p.permit = nil
 		}

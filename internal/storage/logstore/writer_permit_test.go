@@ -2,6 +2,8 @@ package logstore
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,14 +11,17 @@ import (
 )
 
 func TestBulkWriteThatPassesWithASmallOneLeavesNoPermit(t *testing.T) {
-	queue := scheduler.New(0).NewDisk()
-	limitBytes := queue.GetStats().LimitBytes
-	running := queue.Submit(scheduler.Request{CostBytes: limitBytes})
-	bulk := bulkQueue{groups: map[uint64]*bulkGroup{}}
-	bulk.insert(&bulkGroup{writes: []*Write{{sizeBytes: int(limitBytes)}}, smallCount: 1})
+	synctest.Test(t, func(t *testing.T) {
+		queue := scheduler.New(0).NewDisk()
+		limitBytes := queue.GetStats().LimitBytes
+		queue.Scheduler.RecordActivity(time.Now())
+		queue.BeginCommit()
+		bulk := bulkQueue{groups: map[uint64]*bulkGroup{}}
+		bulk.insert(&bulkGroup{writes: []*Write{{sizeBytes: int(limitBytes)}}, smallCount: 1})
 
-	pacing := writerPacing{queue: queue}
-	require.Len(t, pacing.addBulkWrites(nil, 0, &bulk), 1)
-	running.Release()
-	require.Zero(t, queue.GetStats().InFlightBytes)
+		pacing := writerPacing{queue: queue}
+		require.Len(t, pacing.addBulkWrites(nil, 0, &bulk), 1)
+		queue.EndCommit()
+		require.Zero(t, queue.GetStats().InFlightBytes)
+	})
 }
