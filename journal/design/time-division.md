@@ -159,3 +159,74 @@ Small writes alone had a p99 of 72 to 96 ms there, so no import rate could meet 
 the host's delay. It was not run without the division. The append tick saved little there: 36 to 40 µs per write and replica, against 40 and 41.
 
 Wrong order: I restored the division after timing only the main job.
+
+## The second controller
+
+The question: what causes the three regressions, and what remains of the gap to `diskmodel`? Variants took turns in slices of 2 s within runs of 24 to 84 s, on one VM per series.
+Cells are MiB/s@p99 in ms; "m" is the median of the seconds' p99, because one slow phase of the device decides a pooled p99.
+
+### Where the time goes
+
+A fixed bound of 2 MiB, a pause of 40 ms, no rate limit. Means per commit in ms.
+
+| Load | Result | Encode | Frame (drain) | Record | Commits over 8 ms | Disk idle between commits | Freed |
+|---|---|---|---|---|---|---|---|
+| Main job | 771@24 | 0.1 | 2.0 (1.3) | 1.0 | 2% | 0% | 32 MiB/s per node |
+| Full load | 473@55 | 0.4 | 3.7 (1.8) | 1.6 | 27% | 1% | 23 |
+| Small files, 6 nodes | 407@40 | 0.1 | 6.8 (3.0) | 4.0 | 82% | 0% | 5 |
+| Main job, no recycling | 405@30 | 0.1 | 2.9 (2.0) | 1.4 | 9% | 0% | All |
+
+`diskmodel` gave 924@11, and 500@30 without recycling. Uploads never left the disk idle, so more upload slots cannot help. The gap is the commit's own passes,
+in which no bulk request runs. The tail is the commits that miss the next tick. In a batch flood, a slow commit spends 5 to 8 ms in the page cache and 5 in its sync.
+
+### Each change by itself
+
+| Change | Load | Without | With | Kept |
+|---|---|---|---|---|
+| An extension of `log-tail` instead of the third sync (measured by omitting that sync) | Full | 473@55 | 530@52, and 17% slow commits instead of 27% | Yes |
+| No request starts that would outlast the tick | Main | 771@24 | 755@20 | Yes |
+| A bound of 1 MiB | Full; small files | 499@44 (m33); 407@40 | 484@32 (m25); 368@27 | While commits are slow |
+| A bound of 3 or 4 MiB | Main | 771@24 | 779@33, 794@62 | While commits are fast |
+| A gap after an oversized entry | Batches | 336@50 | 289@29 | Yes |
+| Ticks of 10 ms, with an append tick of 4 or 5 ms | Main | 743@21 | 750@25, 725@23 | No |
+| A late commit is followed at once | Full | 530@52; 499@44 | 416@61; 442@59 | Only after a long drain |
+| A pause that ends at a fixed phase of the period | Full; small files | 530@52; 407@40 | 493@115; 465@114 | No |
+| File syncs wait for a permit | Main; small files | 771@24; 369@26 | 822@23; 305@36 | No |
+| Freeing in steps of 16 or 64 MiB | No recycling | 405@30 | 405@33, 434@55 | No |
+
+The extension needs no migration: earlier releases read its record as one without a summary. The record holds the extension's checksum, which rules out a stale one.
+
+### The rate limit
+
+It caused the collapse. A second design that still lowered the limit in each late interval took the main job from 800 to 190 MiB/s in a slow phase of the device, left it there
+afterwards, and halved the full load (249 against 462). No measurement of one stall tells a quota from such a phase, so the limit is now a hypothesis that is tested.
+
+| Attempt, in the model | Failure |
+|---|---|
+| Blame by the drain, or by six drains on a shared disk | It either misses 12 nodes on one disk, or blames random stalls. |
+| Remove a limit that does not help, at any time | Nodes that share a quota measure it in turn, and never agree. Limits now start on the wall clock. |
+| Grow the limit until writes are late | One unrelated late interval in ten keeps it low for ever. |
+| Remove it once it has grown by half | One node takes the others' slack without being late. |
+| A fixed limit, and trials without it after 2, 10, 50 and 250 s | None. Chosen. |
+
+**Under a real cap it is worse than the first controller.** Three nodes with disks of 100 MiB/s, round trips of 2 ms, 5,000 writes/s, windows of 24 to 30 s, on hosts whose p99
+without imports was 24 to 95 ms: the first controller gave 91@45 (one run); this one 82@98 and 83@93, and 90@156 and 84@110 after two corrections. A node's limit of 86 to 92 MiB/s removed
+all of its late intervals, and two runs ended with seconds of 19 to 30 ms. But finding the limit takes 2 to 10 s, the early trials stall, and a node that is late for other reasons abandons it.
+The corrections: gaps between bursts count in the throughput, because another node's stalls cause them, and a limit is judged by the lateness that it removes.
+
+### Results
+
+| Load and host | First controller | Second | a8ff57eb |
+|---|---|---|---|
+| Main job, 60 s, 86 to 110 vCPU-seconds withheld (one run, earlier limiter) | 334@36 | 544@26 | |
+| Main job, 60 s, quiet (one run, earlier limiter) | | 735@23 | |
+| Full load, 60 s, 353 vCPU-seconds withheld (one run, earlier limiter) | 7 to 10, above | 216@440 | 78 to 118, above |
+| Full load on 16 cores beside 24 busy loops, 12 to 20 s (one run, earlier limiter) | | 96@590 | 5@1,614 |
+| Main job, 20 s, quiet, alternating | 695@24, 763@21, 647@23 | 710@22, 581@23, 633@23 | |
+| `--flood batches`, 5 s, likewise | 248@76, 346@35, 330@37 | 337@30, 286@32, 327@30 | 214@25 on another VM |
+| Small files on 6 nodes, 5 s, likewise | 296@27, 228@29, 284@24 | 376@26, 367@28, 352@33 | 314@21 on another VM |
+
+The last replica's p99 lag was under 0.2 s in these runs. On a quiet host the main job gains nothing, and its median in short windows is 9% lower, within the ranges.
+Floods and small files remain outside the bound: one entry of 4 MB takes a commit 10 ms, and six nodes cannot have less than one request each in flight.
+
+Wrong guess: that the model would do for the quota. The real cap couples the nodes through their uploads, and I tried it last.
