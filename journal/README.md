@@ -70,7 +70,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [Catch-up and other reads beside the workers](design/catch-up.md)
 - [Catch-up of many groups](design/catch-up-of-many-groups.md)
 - [Idempotent producers without a clock](design/idempotent-producers.md)
-- [Keyed appends to one group](design/keyed-appends.md)
+- [Keyed appends to one group](design/keyed-appends.md), and [the key filter](design/key-filter.md)
 - [The cluster version](design/cluster-version.md)
 - [Ending cluster versions 1 to 3](design/minimum-cluster-version.md)
 - [Idle nodes with many replicas](design/density.md)

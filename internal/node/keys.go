@@ -65,5 +65,10 @@ func (h workerHost) ReadKeys(read *replica.KeyRead) {
 		read.Read()
 		n.keyReads.Release(1)
 		h.post(task{run: func(set *replica.Set) { set.FinishKeyRead(read) }})
+		if n.store.ClaimKeyFilterBuild() {
+			if err := n.store.BuildKeyFilter(n.ctx); err != nil && n.ctx.Err() == nil {
+				n.logger.Warn("could not build the filter of idempotency keys", "error", err)
+			}
+		}
 	})
 }

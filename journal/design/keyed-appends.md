@@ -53,3 +53,4 @@ The 200 groups have 41 calls each, so the deep pipeline does not apply to them: 
 
 The sorted pass showed no gain in that noise, so it was removed: see the commits "Look a queue's keys up in one sorted pass" and "Remove the sorted key lookup".
 The goal of 120,000/s needs every serial stage below 8 µs, and the lookup takes 11. Time the sorted pass again on a quiet machine, also with 10 million keys.
+[The key filter](key-filter.md) has since removed the lookup.

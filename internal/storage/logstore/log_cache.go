@@ -16,5 +16,12 @@ func (l *Log) CloneUnsavedKeys() PendingKeys { return maps.Clone(l.unsavedKeys) 
 
 // GetKey returns a group's saved key record, or nil. Any goroutine may call it.
 func (s *Store) GetKey(groupID uint64, hash KeyHash) (*pb.KeyRecord, error) {
-	return s.readKeyRecord(makeKeyRecordKey(groupID, hash[:]))
+	if !s.keyFilters.mayContainKey(groupID, hash[:]) {
+		return nil, nil
+	}
+	record, err := s.readKeyRecord(makeKeyRecordKey(groupID, hash[:]))
+	if record == nil {
+		s.keyFilters.missCount.Add(1)
+	}
+	return record, err
 }

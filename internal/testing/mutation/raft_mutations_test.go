@@ -44,6 +44,26 @@ var raftMutations = []mutation{
 		test{"testing/simulation", "TestKeyThatIsUnsavedDuringItsReadIsADuplicate"},
 	},
 	{
+		"key-filter-during-build", "storage/logstore/key_filter.go",
+		[]edit{{"f.next.Load(), ", ""}},
+		test{"storage/logstore", "TestKeyFilterHasTheKeysFromBeforeDuringAndAfterItsBuild"},
+	},
+	{
+		"key-filter-after-build", "storage/logstore/write.go",
+		[]edit{{"s.keyFilters.addKeys(write)", ""}},
+		test{"node", "TestKeysAreFoundThroughTheFilterOfEachLeader"},
+	},
+	{
+		"key-filter-incomplete", "storage/logstore/key_filter.go",
+		[]edit{{"if err == nil {", "{"}},
+		test{"storage/logstore", "TestKeyFilterHasTheKeysFromBeforeDuringAndAfterItsBuild"},
+	},
+	{
+		"key-reused-during-pruning", "storage/logstore/write.go",
+		[]edit{{" || !bytes.Equal(iterator.Value(), conditional.expectedValue)", ""}},
+		test{"storage/logstore", "TestDeleteKeysKeepsTheKeysThatAreReusedDuringItsScan"},
+	},
+	{
 		"deep-pipeline-only-of-keys", "../client/pipeline.go",
 		[]edit{{" && p.head.sequence > p.unkeyedSequence", ""}},
 		test{"../client", "TestDeepPipelineSurvivesALostMessage"},

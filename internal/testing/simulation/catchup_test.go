@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ type pieceState struct {
 func (n *node) ReadKeys(read *replica.KeyRead) {
 	n.scheduleReadStep(&n.pieces.areSuspended, func() {
 		read.Read()
+		if !n.hasKeyFilter {
+			n.hasKeyFilter = n.store.BuildKeyFilter(context.Background()) == nil
+		}
 		n.c.record("key read", "store %d, group %d", n.id, read.GroupID)
 		n.scheduleReadStep(&n.pieces.areResultsSuspended, func() { n.post(func() { n.set.FinishKeyRead(read) }) })
 	})

@@ -58,6 +58,8 @@ type process struct {
 	files  *sidestore.Store
 	store  *logstore.Store
 	set    *replica.Set
+	// hasKeyFilter is set by the first key read, because no run has the misses that make a build due.
+	hasKeyFilter bool
 	// decoder reuses its memory, so a Set that retains a message fails.
 	decoder replica.Decoder
 
