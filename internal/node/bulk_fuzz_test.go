@@ -27,7 +27,7 @@ func FuzzBulkMessagesLoseNoPayload(f *testing.F) {
 				SnapshotRequest: &pb.SnapshotRequest{GroupId: groupID, ReplicaId: 1}, EntryRequest: &pb.EntryRequest{},
 			}
 			if kind != pb.BulkMessage_KIND_OFFER {
-				message.Manifest = &pb.Manifest{}
+				message.PayloadInfo = &pb.PayloadInfo{}
 			}
 			_, err := protodelim.MarshalTo(&encoded, message)
 			require.NoError(f, err)
@@ -47,9 +47,9 @@ func FuzzBulkMessagesLoseNoPayload(f *testing.F) {
 			}()
 			go func() { _, _ = io.Copy(io.Discard, local) }()
 			for reader, message := bytes.NewReader(encoded), new(pb.BulkMessage); protodelim.UnmarshalFrom(reader, message) == nil; {
-				// The fuzzer cannot guess an upload ID, so an empty manifest stands for the stored payload.
-				if message.Manifest.EqualVT(&pb.Manifest{}) {
-					message.Manifest = references[0].Manifest
+				// The fuzzer cannot guess an upload ID, so an empty payload info stands for the stored payload.
+				if message.PayloadInfo.EqualVT(&pb.PayloadInfo{}) {
+					message.PayloadInfo = references[0].PayloadInfo
 				}
 				if transport.WriteMessage(local, message) == nil && message.Kind == pb.BulkMessage_KIND_CHUNK {
 					_, _ = local.Write(make([]byte, min(max(message.SizeBytes, 0), sidestore.ChunkBytes)))

@@ -233,11 +233,11 @@ func checkFile(d *identity.Directory, reference sidestore.Reference) (uint64, er
 	}
 	defer file.Close()
 	hasher := xxh3.New()
-	sizeBytes, err := io.Copy(hasher, io.LimitReader(file, int64(reference.Manifest.SizeBytes)+1))
+	sizeBytes, err := io.Copy(hasher, io.LimitReader(file, int64(reference.PayloadInfo.SizeBytes)+1))
 	if err != nil {
 		return 0, err
 	}
-	return uint64(sizeBytes), checkDigest(api.SumDigest(hasher), reference.Manifest.Digest)
+	return uint64(sizeBytes), checkDigest(api.SumDigest(hasher), reference.PayloadInfo.Digest)
 }
 
 func (r *FsckReport) checkListing(d *identity.Directory, store *logstore.Store) error {

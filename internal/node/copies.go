@@ -149,13 +149,13 @@ func (s *copyService) readUncheckedChunk(name sidestore.FileName, chunkIndex int
 	return chunk[:count], nil
 }
 
-// stageRetainedFile reports whether a lost store's side file matches the manifest of request, and is now staged.
+// stageRetainedFile reports whether a lost store's side file matches the payload info of request, and is now staged.
 func (s *copyService) stageRetainedFile(ctx context.Context, request replica.FetchRequest) (isStaged bool) {
 	if ctx.Err() != nil || len(s.formerStores.FormerStoreIDs()) == 0 {
 		return false
 	}
 	name := sidestore.FileName{GroupID: request.GroupID, Index: request.Index, Term: request.Term}
-	reference := sidestore.Reference{Name: name, Manifest: request.Manifest}
+	reference := sidestore.Reference{Name: name, PayloadInfo: request.PayloadInfo}
 	isIntact, err := logmerge.Sources{GroupID: name.GroupID, Nodes: []logmerge.Source{s.readCopy}}.HasPayload(ctx, newPayloadEntry(reference))
 	if isIntact {
 		isStaged, err = s.files.StageRetained(reference)
@@ -192,5 +192,5 @@ func (s *copyService) repairFromLostStores(reference sidestore.Reference, member
 
 // newPayloadEntry returns the fields of reference's entry that identify its chunks.
 func newPayloadEntry(reference sidestore.Reference) *logstore.Entry {
-	return &logstore.Entry{Position: logstore.Position{Index: reference.Name.Index, Term: reference.Name.Term}, Body: pb.Entry{Payload: reference.Manifest}}
+	return &logstore.Entry{Position: logstore.Position{Index: reference.Name.Index, Term: reference.Name.Term}, Body: pb.Entry{Payload: reference.PayloadInfo}}
 }

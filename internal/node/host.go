@@ -31,9 +31,9 @@ func (h workerHost) Fetch(request replica.FetchRequest) {
 		defer cancel()
 		defer n.degradation.trackFetch()()
 		if request.UsesReserve {
-			defer n.files.LendQuorumReserve(request.GroupID, request.Manifest.UploadId)()
+			defer n.files.LendQuorumReserve(request.GroupID, request.PayloadInfo.UploadId)()
 		}
-		err := n.transfer.Fetch(ctx, request.GroupID, request.Manifest, request.Sources, request.Urgent)
+		err := n.transfer.Fetch(ctx, request.GroupID, request.PayloadInfo, request.Sources, request.Urgent)
 		if err != nil && n.stageRetainedFile(ctx, request) {
 			err = nil
 		}

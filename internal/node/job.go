@@ -118,7 +118,7 @@ func (a *appender) WaitForJobRate(ctx context.Context, request *api.AppendReques
 // stageForJob is transfer.Service.Stage under the settings of the upload's job. It sets u.staged.
 func (u *Upload) stageForJob(ctx context.Context, request transfer.StageRequest) (err error) {
 	a := u.appender
-	jobID, hasJob := getJobID(&replica.Append{Target: u.target, Batch: u.batch, Options: u.header.Options, Payload: &pb.Manifest{}})
+	jobID, hasJob := getJobID(&replica.Append{Target: u.target, Batch: u.batch, Options: u.header.Options, Payload: &pb.PayloadInfo{}})
 	if !hasJob || request.Source == nil {
 		u.staged, err = a.transfer.Stage(ctx, request)
 		return err
@@ -132,7 +132,7 @@ func (u *Upload) stageForJob(ctx context.Context, request transfer.StageRequest)
 	}
 	request.Source, request.JobID, request.JobWeight = running.Measure(request.Source), jobID, running.Weight
 	if u.staged, err = a.transfer.Stage(ctx, request); err == nil && request.SizeBytes < 0 {
-		err = a.jobs.WaitForRate(ctx, jobID, u.staged.Manifest().SizeBytes)
+		err = a.jobs.WaitForRate(ctx, jobID, u.staged.PayloadInfo().SizeBytes)
 	}
 	return err
 }

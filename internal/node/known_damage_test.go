@@ -58,7 +58,7 @@ func TestRebuildPassesASideFileWithoutAnIntactCopy(t *testing.T) {
 	})
 }
 
-func TestTwoAlteredBytesOfTheManifestLoseNoStore(t *testing.T) {
+func TestTwoAlteredBytesOfThePayloadInfoLoseNoStore(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		c.createAppliedGroup(3)

@@ -283,7 +283,7 @@ func (r *recordReader) findRecord(ctx context.Context, request *api.ReadRecordRe
 func (r *recordReader) findChargedRecord(ctx context.Context, request *api.ReadRecordRequest, charge *memory.Charge) (record *api.Record, payload *sidestore.Payload, err error) {
 	// A payload that cannot be pinned is damaged, unless a second view shows that it was truncated.
 	for range 2 {
-		var manifest *pb.Manifest
+		var payloadInfo *pb.PayloadInfo
 		var shortage error
 		err = r.readView(ctx, request, func(view *replica.View) error {
 			if request.Offset >= getNextOffset(view) {
@@ -295,13 +295,13 @@ func (r *recordReader) findChargedRecord(ctx context.Context, request *api.ReadR
 						return false
 					}
 				}
-				if record, manifest = new(recordArena).copyRecord(entry, stored), entry.Body.Payload.CloneVT(); manifest != nil {
-					payload = r.files.Acquire(view.Descriptor.GroupId, manifest)
+				if record, payloadInfo = new(recordArena).copyRecord(entry, stored), entry.Body.Payload.CloneVT(); payloadInfo != nil {
+					payload = r.files.Acquire(view.Descriptor.GroupId, payloadInfo)
 				}
 				return false
 			})
 		})
-		if err = cmp.Or(err, shortage); err != nil || manifest == nil || payload != nil {
+		if err = cmp.Or(err, shortage); err != nil || payloadInfo == nil || payload != nil {
 			return record, payload, err
 		}
 	}

@@ -34,8 +34,8 @@ func (a *recordArena) copyRecord(entry *logstore.Entry, stored logstore.Record) 
 	if coversBefore := stored.Batch.SnapshotCoversBefore; coversBefore != nil {
 		record.SnapshotCoversBefore = new(*coversBefore)
 	}
-	if manifest := entry.Body.Payload; manifest != nil {
-		record.Sideloaded, record.SizeBytes, record.Digest = true, manifest.SizeBytes, a.copyBytes(manifest.Digest)
+	if payloadInfo := entry.Body.Payload; payloadInfo != nil {
+		record.Sideloaded, record.SizeBytes, record.Digest = true, payloadInfo.SizeBytes, a.copyBytes(payloadInfo.Digest)
 	} else {
 		record.SizeBytes, record.Digest = uint64(len(stored.Data)), a.copyBytes(api.ComputeDigest(stored.Data))
 	}

@@ -88,7 +88,7 @@ func (s *scrubber) startTasks(n *Node) {
 func (s *scrubber) scrubSideFiles() (err error) {
 	var passBytes int64
 	for _, reference := range s.listedFiles {
-		passBytes += int64(reference.Manifest.SizeBytes)
+		passBytes += int64(reference.PayloadInfo.SizeBytes)
 	}
 	pacer := newScrubPacer(s.ctx, passBytes)
 	for _, reference := range s.listedFiles {
@@ -96,14 +96,14 @@ func (s *scrubber) scrubSideFiles() (err error) {
 		if slices.Compare(position[:], s.fileCursor.position[:]) <= 0 {
 			continue
 		}
-		payload := s.files.Acquire(reference.Name.GroupID, reference.Manifest)
+		payload := s.files.Acquire(reference.Name.GroupID, reference.PayloadInfo)
 		if payload == nil {
 			continue // It was truncated since the listing, or awaits repair.
 		}
 		// A failure marks the file as damaged, which starts its repair.
 		_ = s.files.Verify(s.ctx, reference)
 		payload.Unpin()
-		if err := pacer.waitForBytes(int(reference.Manifest.SizeBytes)); err != nil {
+		if err := pacer.waitForBytes(int(reference.PayloadInfo.SizeBytes)); err != nil {
 			return err
 		}
 		s.fileCursor.setPosition(position)

@@ -79,7 +79,7 @@ func (a *appender) AppendOrReturn(ctx context.Context, header *api.UploadHeader,
 	if failure.GetOutcome() == api.Outcome_OUTCOME_REFUSED {
 		upload.discardOnClose = upload.discardOnClose || len(header.UploadId) == 0
 		if onRefusal != nil && upload.staged != nil && (failure.Code == api.Code_CODE_NOT_LEADER || failure.Code == api.Code_CODE_REPLICA_NOT_FOUND) {
-			if payload := a.files.Acquire(upload.target.GroupID, upload.staged.Manifest()); payload != nil {
+			if payload := a.files.Acquire(upload.target.GroupID, upload.staged.PayloadInfo()); payload != nil {
 				onRefusal(a.openPayload(ctx, payload))
 			}
 		}
@@ -93,7 +93,7 @@ func (a *appender) openPayload(ctx context.Context, payload *sidestore.Payload) 
 	go func() {
 		defer payload.Discard()
 		_, _ = writer.Write(nil) // Waits for the first Read, so that an upload holds no chunk before its admission.
-		writer.CloseWithError(payload.ReadChunks(ctx, a.returnedChunks, 0, len(payload.Manifest().ChunkChecksums), scheduler.ClassRead, func(_ int, chunk *sidestore.Chunk) error {
+		writer.CloseWithError(payload.ReadChunks(ctx, a.returnedChunks, 0, len(payload.PayloadInfo().ChunkChecksums), scheduler.ClassRead, func(_ int, chunk *sidestore.Chunk) error {
 			_, err := writer.Write(chunk.Bytes())
 			return err
 		}))
@@ -137,7 +137,7 @@ func (u *Upload) submitCheck(ctx context.Context, digest []byte) (*replica.Appen
 	check := u.makeAppend(digest, u.header.GetSizeBytes())
 	check.CheckOnly = true
 	if u.header.SizeBytes == nil || *u.header.SizeBytes >= api.SideloadThresholdBytes {
-		check.Payload = &pb.Manifest{SizeBytes: u.header.GetSizeBytes()}
+		check.Payload = &pb.PayloadInfo{SizeBytes: u.header.GetSizeBytes()}
 	}
 	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
 	defer cancel()
@@ -294,8 +294,8 @@ func (u *Upload) stagePayload(ctx context.Context, source io.Reader, onReady fun
 	if err := u.stageForJob(ctx, request); err != nil {
 		return 0, err
 	}
-	u.digest = u.staged.Manifest().Digest
-	return u.staged.Manifest().SizeBytes, nil
+	u.digest = u.staged.PayloadInfo().Digest
+	return u.staged.PayloadInfo().SizeBytes, nil
 }
 
 // Commit appends the staged record, unless its digest differs from a nonempty expectedDigest.
@@ -361,8 +361,8 @@ func (u *Upload) proposePayload(ctx context.Context) (*replica.Append, error) {
 	ctx, cancel := context.WithTimeout(ctx, majorityTimeout)
 	defer cancel()
 	for deadline := time.Now().Add(lagTimeout); ; {
-		proposal := u.makeAppend(u.digest, u.staged.Manifest().SizeBytes)
-		proposal.Payload, proposal.StagedStores, proposal.IgnoreLag = u.staged.Manifest(), u.staged.ListSyncedStores(), time.Now().After(deadline)
+		proposal := u.makeAppend(u.digest, u.staged.PayloadInfo().SizeBytes)
+		proposal.Payload, proposal.StagedStores, proposal.IgnoreLag = u.staged.PayloadInfo(), u.staged.ListSyncedStores(), time.Now().After(deadline)
 		result, err := u.appender.submitAppend(ctx, proposal, proposal.Payload.SizeBytes)
 		if !errors.Is(err, replica.ErrReplicasLagging) || ctx.Err() != nil {
 			return result, err

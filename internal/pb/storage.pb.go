@@ -398,8 +398,8 @@ func (x *MembershipChange) GetReplacedStoreId() uint64 {
 	return 0
 }
 
-// Manifest identifies a payload and lets every reader check it.
-type Manifest struct {
+// PayloadInfo identifies a payload and lets every reader check it.
+type PayloadInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 bytes, unique within the group.
 	UploadId  []byte `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
@@ -412,20 +412,20 @@ type Manifest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Manifest) Reset() {
-	*x = Manifest{}
+func (x *PayloadInfo) Reset() {
+	*x = PayloadInfo{}
 	mi := &file_internal_pb_storage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Manifest) String() string {
+func (x *PayloadInfo) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Manifest) ProtoMessage() {}
+func (*PayloadInfo) ProtoMessage() {}
 
-func (x *Manifest) ProtoReflect() protoreflect.Message {
+func (x *PayloadInfo) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_storage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -437,33 +437,33 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
-func (*Manifest) Descriptor() ([]byte, []int) {
+// Deprecated: Use PayloadInfo.ProtoReflect.Descriptor instead.
+func (*PayloadInfo) Descriptor() ([]byte, []int) {
 	return file_internal_pb_storage_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Manifest) GetUploadId() []byte {
+func (x *PayloadInfo) GetUploadId() []byte {
 	if x != nil {
 		return x.UploadId
 	}
 	return nil
 }
 
-func (x *Manifest) GetSizeBytes() uint64 {
+func (x *PayloadInfo) GetSizeBytes() uint64 {
 	if x != nil {
 		return x.SizeBytes
 	}
 	return 0
 }
 
-func (x *Manifest) GetChunkChecksums() []uint64 {
+func (x *PayloadInfo) GetChunkChecksums() []uint64 {
 	if x != nil {
 		return x.ChunkChecksums
 	}
 	return nil
 }
 
-func (x *Manifest) GetDigest() []byte {
+func (x *PayloadInfo) GetDigest() []byte {
 	if x != nil {
 		return x.Digest
 	}
@@ -1086,7 +1086,7 @@ func (*Command_SetPlacement) isCommand_Kind() {}
 type Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Field 1, so that HasPayload can read it from the first byte.
-	Payload *Manifest `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
+	Payload *PayloadInfo `protobuf:"bytes,1,opt,name=payload,proto3" json:"payload,omitempty"`
 	// The entry was proposed no later than this time.
 	TimeUnixMs int64    `protobuf:"varint,2,opt,name=time_unix_ms,json=timeUnixMs,proto3" json:"time_unix_ms,omitempty"`
 	Batches    []*Batch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
@@ -1132,7 +1132,7 @@ func (*Entry) Descriptor() ([]byte, []int) {
 	return file_internal_pb_storage_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Entry) GetPayload() *Manifest {
+func (x *Entry) GetPayload() *PayloadInfo {
 	if x != nil {
 		return x.Payload
 	}
@@ -3009,8 +3009,8 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_ADD_LEARNER\x10\x00\x12\x10\n" +
 	"\fKIND_PROMOTE\x10\x01\x12\x0f\n" +
-	"\vKIND_REMOVE\x10\x02\"\x87\x01\n" +
-	"\bManifest\x12\x1b\n" +
+	"\vKIND_REMOVE\x10\x02\"\x8a\x01\n" +
+	"\vPayloadInfo\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12'\n" +
@@ -3067,9 +3067,9 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\x0esetting_change\x18\x14 \x01(\v2\x1f.sidelog.internal.SettingChangeR\rsettingChange\x12&\n" +
 	"\ffence_offset\x18\x15 \x01(\x04H\x01R\vfenceOffset\x88\x01\x01B\x06\n" +
 	"\x04kindB\x0f\n" +
-	"\r_fence_offset\"\xec\x02\n" +
-	"\x05Entry\x124\n" +
-	"\apayload\x18\x01 \x01(\v2\x1a.sidelog.internal.ManifestR\apayload\x12 \n" +
+	"\r_fence_offset\"\xef\x02\n" +
+	"\x05Entry\x127\n" +
+	"\apayload\x18\x01 \x01(\v2\x1d.sidelog.internal.PayloadInfoR\apayload\x12 \n" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x121\n" +
 	"\abatches\x18\x03 \x03(\v2\x17.sidelog.internal.BatchR\abatches\x123\n" +
@@ -3300,7 +3300,7 @@ var file_internal_pb_storage_proto_goTypes = []any{
 	(*Member)(nil),             // 2: sidelog.internal.Member
 	(*Descriptor)(nil),         // 3: sidelog.internal.Descriptor
 	(*MembershipChange)(nil),   // 4: sidelog.internal.MembershipChange
-	(*Manifest)(nil),           // 5: sidelog.internal.Manifest
+	(*PayloadInfo)(nil),        // 5: sidelog.internal.PayloadInfo
 	(*Batch)(nil),              // 6: sidelog.internal.Batch
 	(*Truncation)(nil),         // 7: sidelog.internal.Truncation
 	(*RestoreStep)(nil),        // 8: sidelog.internal.RestoreStep
@@ -3355,7 +3355,7 @@ var file_internal_pb_storage_proto_depIdxs = []int32{
 	9,  // 14: sidelog.internal.Command.add_import_id:type_name -> sidelog.internal.KeyRecords
 	30, // 15: sidelog.internal.Command.set_placement:type_name -> sidelog.v1.Placement
 	18, // 16: sidelog.internal.Command.setting_change:type_name -> sidelog.internal.SettingChange
-	5,  // 17: sidelog.internal.Entry.payload:type_name -> sidelog.internal.Manifest
+	5,  // 17: sidelog.internal.Entry.payload:type_name -> sidelog.internal.PayloadInfo
 	6,  // 18: sidelog.internal.Entry.batches:type_name -> sidelog.internal.Batch
 	10, // 19: sidelog.internal.Entry.command:type_name -> sidelog.internal.Command
 	12, // 20: sidelog.internal.LogState.base:type_name -> sidelog.internal.Position

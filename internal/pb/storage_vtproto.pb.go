@@ -96,11 +96,11 @@ func (m *MembershipChange) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Manifest) CloneVT() *Manifest {
+func (m *PayloadInfo) CloneVT() *PayloadInfo {
 	if m == nil {
-		return (*Manifest)(nil)
+		return (*PayloadInfo)(nil)
 	}
-	r := new(Manifest)
+	r := new(PayloadInfo)
 	r.SizeBytes = m.SizeBytes
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -124,7 +124,7 @@ func (m *Manifest) CloneVT() *Manifest {
 	return r
 }
 
-func (m *Manifest) CloneMessageVT() proto.Message {
+func (m *PayloadInfo) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1128,7 +1128,7 @@ func (this *MembershipChange) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *Manifest) EqualVT(that *Manifest) bool {
+func (this *PayloadInfo) EqualVT(that *PayloadInfo) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -1155,8 +1155,8 @@ func (this *Manifest) EqualVT(that *Manifest) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *Manifest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Manifest)
+func (this *PayloadInfo) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*PayloadInfo)
 	if !ok {
 		return false
 	}
@@ -2813,7 +2813,7 @@ func (m *MembershipChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Manifest) MarshalVT() (dAtA []byte, err error) {
+func (m *PayloadInfo) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2826,12 +2826,12 @@ func (m *Manifest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Manifest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *PayloadInfo) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Manifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *PayloadInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -5384,7 +5384,7 @@ func (m *MembershipChange) SizeVT() (n int) {
 	return n
 }
 
-func (m *Manifest) SizeVT() (n int) {
+func (m *PayloadInfo) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -6960,7 +6960,7 @@ func (m *MembershipChange) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Manifest) UnmarshalVT(dAtA []byte) error {
+func (m *PayloadInfo) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6983,10 +6983,10 @@ func (m *Manifest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Manifest: wiretype end group for non-group")
+			return fmt.Errorf("proto: PayloadInfo: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Manifest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PayloadInfo: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8549,7 +8549,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Payload == nil {
-				m.Payload = &Manifest{}
+				m.Payload = &PayloadInfo{}
 			}
 			if err := m.Payload.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -13270,7 +13270,7 @@ func (m *MembershipChange) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *PayloadInfo) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -13293,10 +13293,10 @@ func (m *Manifest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Manifest: wiretype end group for non-group")
+			return fmt.Errorf("proto: PayloadInfo: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Manifest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: PayloadInfo: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -14852,7 +14852,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Payload == nil {
-				m.Payload = &Manifest{}
+				m.Payload = &PayloadInfo{}
 			}
 			if err := m.Payload.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err

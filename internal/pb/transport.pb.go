@@ -78,17 +78,17 @@ type BulkMessage_Kind int32
 
 const (
 	BulkMessage_KIND_UNSPECIFIED BulkMessage_Kind = 0
-	// Starts an upload: group_id, upload_id, size_bytes, and manifest if it is known.
+	// Starts an upload: group_id, upload_id, size_bytes, and payload_info if it is known.
 	BulkMessage_KIND_OFFER BulkMessage_Kind = 1
-	// Starts a fetch: group_id, manifest, first_chunk, urgent.
+	// Starts a fetch: group_id, payload_info, first_chunk, urgent.
 	BulkMessage_KIND_FETCH BulkMessage_Kind = 2
 	// The offer or fetch is accepted, and chunks follow.
 	BulkMessage_KIND_ACCEPT BulkMessage_Kind = 3
 	// size_bytes of payload follow this message.
 	BulkMessage_KIND_CHUNK BulkMessage_Kind = 4
-	// The upload is complete: manifest.
+	// The upload is complete: payload_info.
 	BulkMessage_KIND_END BulkMessage_Kind = 5
-	// The payload is synced and pinned: manifest. Answers KIND_OFFER or KIND_END.
+	// The payload is synced and pinned: payload_info. Answers KIND_OFFER or KIND_END.
 	BulkMessage_KIND_SYNCED BulkMessage_Kind = 6
 	// Unpins the payload and ends the stream.
 	BulkMessage_KIND_RELEASE BulkMessage_Kind = 7
@@ -381,7 +381,7 @@ type BulkMessage struct {
 	UploadId []byte                 `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	// -1 in an offer whose size is unknown.
 	SizeBytes       int64            `protobuf:"zigzag64,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	Manifest        *Manifest        `protobuf:"bytes,5,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	PayloadInfo     *PayloadInfo     `protobuf:"bytes,5,opt,name=payload_info,json=payloadInfo,proto3" json:"payload_info,omitempty"`
 	Urgent          bool             `protobuf:"varint,6,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	Error           *api.Error       `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
 	FirstChunk      uint64           `protobuf:"varint,8,opt,name=first_chunk,json=firstChunk,proto3" json:"first_chunk,omitempty"`
@@ -452,9 +452,9 @@ func (x *BulkMessage) GetSizeBytes() int64 {
 	return 0
 }
 
-func (x *BulkMessage) GetManifest() *Manifest {
+func (x *BulkMessage) GetPayloadInfo() *PayloadInfo {
 	if x != nil {
-		return x.Manifest
+		return x.PayloadInfo
 	}
 	return nil
 }
@@ -540,14 +540,14 @@ const file_internal_pb_transport_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_LIVENESS\x10\x01\x12\r\n" +
 	"\tKIND_RAFT\x10\x02\x12\r\n" +
-	"\tKIND_BULK\x10\x03\"\xb2\x06\n" +
+	"\tKIND_BULK\x10\x03\"\xbc\x06\n" +
 	"\vBulkMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".sidelog.internal.BulkMessage.KindR\x04kind\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1b\n" +
 	"\tupload_id\x18\x03 \x01(\fR\buploadId\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x04 \x01(\x12R\tsizeBytes\x126\n" +
-	"\bmanifest\x18\x05 \x01(\v2\x1a.sidelog.internal.ManifestR\bmanifest\x12\x16\n" +
+	"size_bytes\x18\x04 \x01(\x12R\tsizeBytes\x12@\n" +
+	"\fpayload_info\x18\x05 \x01(\v2\x1d.sidelog.internal.PayloadInfoR\vpayloadInfo\x12\x16\n" +
 	"\x06urgent\x18\x06 \x01(\bR\x06urgent\x12'\n" +
 	"\x05error\x18\a \x01(\v2\x11.sidelog.v1.ErrorR\x05error\x12\x1f\n" +
 	"\vfirst_chunk\x18\b \x01(\x04R\n" +
@@ -600,7 +600,7 @@ var file_internal_pb_transport_proto_goTypes = []any{
 	(*PeerSyncPosition)(nil), // 2: sidelog.internal.PeerSyncPosition
 	(*PeerHello)(nil),        // 3: sidelog.internal.PeerHello
 	(*BulkMessage)(nil),      // 4: sidelog.internal.BulkMessage
-	(*Manifest)(nil),         // 5: sidelog.internal.Manifest
+	(*PayloadInfo)(nil),      // 5: sidelog.internal.PayloadInfo
 	(*api.Error)(nil),        // 6: sidelog.v1.Error
 	(*SnapshotRequest)(nil),  // 7: sidelog.internal.SnapshotRequest
 	(*SnapshotPiece)(nil),    // 8: sidelog.internal.SnapshotPiece
@@ -611,7 +611,7 @@ var file_internal_pb_transport_proto_depIdxs = []int32{
 	2, // 1: sidelog.internal.PeerHello.sync_position:type_name -> sidelog.internal.PeerSyncPosition
 	2, // 2: sidelog.internal.PeerHello.last_seen_peer_position:type_name -> sidelog.internal.PeerSyncPosition
 	1, // 3: sidelog.internal.BulkMessage.kind:type_name -> sidelog.internal.BulkMessage.Kind
-	5, // 4: sidelog.internal.BulkMessage.manifest:type_name -> sidelog.internal.Manifest
+	5, // 4: sidelog.internal.BulkMessage.payload_info:type_name -> sidelog.internal.PayloadInfo
 	6, // 5: sidelog.internal.BulkMessage.error:type_name -> sidelog.v1.Error
 	7, // 6: sidelog.internal.BulkMessage.snapshot_request:type_name -> sidelog.internal.SnapshotRequest
 	8, // 7: sidelog.internal.BulkMessage.snapshot_piece:type_name -> sidelog.internal.SnapshotPiece

@@ -76,7 +76,7 @@ func (m *BulkMessage) CloneVT() *BulkMessage {
 	r.Kind = m.Kind
 	r.GroupId = m.GroupId
 	r.SizeBytes = m.SizeBytes
-	r.Manifest = m.Manifest.CloneVT()
+	r.PayloadInfo = m.PayloadInfo.CloneVT()
 	r.Urgent = m.Urgent
 	r.FirstChunk = m.FirstChunk
 	r.SnapshotRequest = m.SnapshotRequest.CloneVT()
@@ -201,7 +201,7 @@ func (this *BulkMessage) EqualVT(that *BulkMessage) bool {
 	if this.SizeBytes != that.SizeBytes {
 		return false
 	}
-	if !this.Manifest.EqualVT(that.Manifest) {
+	if !this.PayloadInfo.EqualVT(that.PayloadInfo) {
 		return false
 	}
 	if this.Urgent != that.Urgent {
@@ -504,8 +504,8 @@ func (m *BulkMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.Manifest != nil {
-		size, err := m.Manifest.MarshalToSizedBufferVT(dAtA[:i])
+	if m.PayloadInfo != nil {
+		size, err := m.PayloadInfo.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -628,8 +628,8 @@ func (m *BulkMessage) SizeVT() (n int) {
 	if m.SizeBytes != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.SizeBytes))
 	}
-	if m.Manifest != nil {
-		l = m.Manifest.SizeVT()
+	if m.PayloadInfo != nil {
+		l = m.PayloadInfo.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Urgent {
@@ -1215,7 +1215,7 @@ func (m *BulkMessage) UnmarshalVT(dAtA []byte) error {
 			m.SizeBytes = int64(v)
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Manifest", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadInfo", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -1242,10 +1242,10 @@ func (m *BulkMessage) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Manifest == nil {
-				m.Manifest = &Manifest{}
+			if m.PayloadInfo == nil {
+				m.PayloadInfo = &PayloadInfo{}
 			}
-			if err := m.Manifest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.PayloadInfo.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

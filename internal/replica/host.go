@@ -82,9 +82,9 @@ type Effects interface {
 // FetchRequest asks for a payload that a leader's entry references.
 type FetchRequest struct {
 	// Context ends when no entry needs the payload any more.
-	Context  context.Context
-	GroupID  uint64
-	Manifest *pb.Manifest
+	Context     context.Context
+	GroupID     uint64
+	PayloadInfo *pb.PayloadInfo
 	// Index and Term are those of the entry that needs the payload.
 	Index, Term uint64
 	// Sources lists the stores to ask, in order.

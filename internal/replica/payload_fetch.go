@@ -22,7 +22,7 @@ const (
 // payloadFetch is the payload of an entry that the gate has refused.
 type payloadFetch struct {
 	index, term uint64
-	manifest    *pb.Manifest
+	payloadInfo *pb.PayloadInfo
 	ctx         context.Context
 	// cancel ends ctx. It is set while the fetch runs.
 	cancel                context.CancelFunc
@@ -52,14 +52,14 @@ func (f *payloadFetches) fetchPayloads(r *replica, leaderStore uint64, entries [
 		if payloadCount++; payloadCount > maxFetchCount || f.runningCount >= maxFetchCount {
 			return
 		}
-		manifest := decodeBody(entry).Payload.CloneVT()
-		if manifest == nil {
+		payloadInfo := decodeBody(entry).Payload.CloneVT()
+		if payloadInfo == nil {
 			continue
 		}
-		fetch := f.findFetch(manifest)
+		fetch := f.findFetch(payloadInfo)
 		isRepeated := fetch != nil
 		if !isRepeated {
-			fetch = &payloadFetch{manifest: manifest}
+			fetch = &payloadFetch{payloadInfo: payloadInfo}
 			f.list = append(f.list, fetch)
 		}
 		// A retry at a new leader may have moved the payload to another index.
@@ -68,7 +68,7 @@ func (f *payloadFetches) fetchPayloads(r *replica, leaderStore uint64, entries [
 		isRunning, isUncommitted := fetch.cancel != nil, fetch.index > commit
 		isStuck := isUncommitted && (isRepeated || entry.Term < r.gate.blockedTerm)
 		isUrgent := isStuck || r.set.mayQuorumNeedStore(r.getDescriptor())
-		if (isRunning && isUrgent && !fetch.isUrgent) || (!isRunning && !r.log.HoldPayload(manifest)) {
+		if (isRunning && isUrgent && !fetch.isUrgent) || (!isRunning && !r.log.HoldPayload(payloadInfo)) {
 			f.startFetch(r.set, r.getDescriptor(), fetch, isUrgent)
 		}
 		if isUncommitted && !isUrgent {
@@ -79,9 +79,9 @@ func (f *payloadFetches) fetchPayloads(r *replica, leaderStore uint64, entries [
 
 // startFetch does not cancel a running request for the payload. The new request joins it, so its chunks are kept.
 func (f *payloadFetches) startFetch(s *Set, group *pb.Descriptor, fetch *payloadFetch, isUrgent bool) {
-	// finishFetch distinguishes the requests for one payload by their manifest pointers.
-	fetch.manifest, fetch.isUrgent = fetch.manifest.CloneVT(), isUrgent
-	request := FetchRequest{GroupID: group.GroupId, Manifest: fetch.manifest, Sources: listSources(group, s.StoreID, fetch.leaderStore), Urgent: isUrgent}
+	// finishFetch distinguishes the requests for one payload by their PayloadInfo pointers.
+	fetch.payloadInfo, fetch.isUrgent = fetch.payloadInfo.CloneVT(), isUrgent
+	request := FetchRequest{GroupID: group.GroupId, PayloadInfo: fetch.payloadInfo, Sources: listSources(group, s.StoreID, fetch.leaderStore), Urgent: isUrgent}
 	if fetch.cancel == nil {
 		fetch.ctx, fetch.cancel = context.WithCancel(context.Background())
 		f.runningCount++
@@ -123,9 +123,9 @@ func (f *payloadFetches) tickFetches(s *Set, group *pb.Descriptor) (needsProbe b
 	return needsProbe
 }
 
-func (f *payloadFetches) findFetch(manifest *pb.Manifest) *payloadFetch {
+func (f *payloadFetches) findFetch(payloadInfo *pb.PayloadInfo) *payloadFetch {
 	for _, fetch := range f.list {
-		if fetch.manifest.EqualVT(manifest) {
+		if fetch.payloadInfo.EqualVT(payloadInfo) {
 			return fetch
 		}
 	}
@@ -145,12 +145,12 @@ func listSources(group *pb.Descriptor, ownStore, leaderStore uint64) []uint64 {
 
 // finishFetch reports whether an entry still waits for the payload of request.
 func (f *payloadFetches) finishFetch(log *logstore.Log, request FetchRequest) (isAwaited bool) {
-	fetch := f.findFetch(request.Manifest)
+	fetch := f.findFetch(request.PayloadInfo)
 	if fetch == nil {
-		log.DiscardPayload(request.Manifest) // It may have finished just before it was cancelled.
+		log.DiscardPayload(request.PayloadInfo) // It may have finished just before it was cancelled.
 		return false
 	}
-	if fetch.manifest == request.Manifest {
+	if fetch.payloadInfo == request.PayloadInfo {
 		f.stopFetch(fetch)
 	}
 	return true
@@ -170,7 +170,7 @@ func (f *payloadFetches) dropFetches(log *logstore.Log, index uint64) {
 	f.list = slices.DeleteFunc(f.list, func(fetch *payloadFetch) bool {
 		if fetch.index <= index {
 			f.stopFetch(fetch)
-			log.DiscardPayload(fetch.manifest)
+			log.DiscardPayload(fetch.payloadInfo)
 		}
 		return fetch.index <= index
 	})

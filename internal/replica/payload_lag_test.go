@@ -35,7 +35,7 @@ func TestLaggingRefusalWaitsUntilARetryIsUseful(t *testing.T) {
 
 			var answers []*api.Error
 			leader.set.Append(&Append{
-				Target: r.getTarget(), Batch: &pb.Batch{RecordCount: 1}, Payload: &pb.Manifest{SizeBytes: 1}, StagedStores: []uint64{follower.set.StoreID},
+				Target: r.getTarget(), Batch: &pb.Batch{RecordCount: 1}, Payload: &pb.PayloadInfo{SizeBytes: 1}, StagedStores: []uint64{follower.set.StoreID},
 				Done: func(_ *Append, err *api.Error) { answers = append(answers, err) },
 			})
 			leader.runTurn()

@@ -83,7 +83,7 @@ func (q *queues) admitFetch(ctx context.Context, request fetchRequest) (*schedul
 	if request.class == scheduler.ClassQuorum {
 		queue = q.quorumFetches
 	}
-	costBytes := min(max(int64(request.manifest.SizeBytes), minFetchCostBytes), windowBytes)
+	costBytes := min(max(int64(request.payloadInfo.SizeBytes), minFetchCostBytes), windowBytes)
 	return queue.Acquire(ctx, scheduler.Request{Class: request.class, GroupID: request.groupID, CostBytes: costBytes})
 }
 

@@ -152,7 +152,7 @@ func TestSlowClientIsNotTimedOut(t *testing.T) {
 			upload.send(t, data[offset:offset+mib/4])
 			advanceTime(sourceIdleTimeout - time.Second)
 		}
-		c.nodes[3].requirePayload(t, upload.finish(t, data[2*mib:]).Manifest(), data)
+		c.nodes[3].requirePayload(t, upload.finish(t, data[2*mib:]).PayloadInfo(), data)
 	})
 }
 

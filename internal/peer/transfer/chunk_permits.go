@@ -22,19 +22,19 @@ type chunkReservation struct {
 	expiration *time.Timer
 }
 
-// acquireChunkPermit returns the permit of the file's next chunk. manifest is nil for an upload.
-func (s *Service) acquireChunkPermit(ctx context.Context, owner *claim, sizeBytes int64, manifest *pb.Manifest) (*scheduler.Permit, error) {
+// acquireChunkPermit returns the permit of the file's next chunk. payloadInfo is nil for an upload.
+func (s *Service) acquireChunkPermit(ctx context.Context, owner *claim, sizeBytes int64, payloadInfo *pb.PayloadInfo) (*scheduler.Permit, error) {
 	queue, class, r := s.queues.receivedChunks, owner.getClass(), &owner.reservation
 	index := int(owner.chunkCount.Load())
-	if class != scheduler.ClassQuorum || index >= len(manifest.GetChunkChecksums()) {
+	if class != scheduler.ClassQuorum || index >= len(payloadInfo.GetChunkChecksums()) {
 		// The chunks of one weight are served in order.
 		weight := owner.getWeight()
 		return queue.Acquire(ctx, scheduler.Request{Class: class, GroupID: uint64(weight - 1), CostBytes: sizeBytes, ShareBytes: sizeBytes / weight})
 	}
 	r.stopExpiration()
 	r.mutex.Lock()
-	for next := index + len(r.permits); next < min(index+windowChunks, len(manifest.ChunkChecksums)); next++ {
-		costBytes := int64(sidestore.GetChunkLength(int64(manifest.SizeBytes), next))
+	for next := index + len(r.permits); next < min(index+windowChunks, len(payloadInfo.ChunkChecksums)); next++ {
+		costBytes := int64(sidestore.GetChunkLength(int64(payloadInfo.SizeBytes), next))
 		r.permits = append(r.permits, queue.Submit(scheduler.Request{Class: class, CostBytes: costBytes}))
 	}
 	permit := r.permits[0]

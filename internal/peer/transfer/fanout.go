@@ -44,9 +44,9 @@ type fanout struct {
 	// changed is signaled when the state of a forwarder changes.
 	changed chan struct{}
 
-	// manifest is set before the forwarders' chunk channels are closed. It stays nil if the upload fails.
-	manifest *pb.Manifest
-	endOnce  sync.Once
+	// payloadInfo is set before the forwarders' chunk channels are closed. It stays nil if the upload fails.
+	payloadInfo *pb.PayloadInfo
+	endOnce     sync.Once
 	// decision, RELEASE or ABORT, is set before decided is closed.
 	decision     pb.BulkMessage_Kind
 	decided      chan struct{}
@@ -105,7 +105,7 @@ func (s *Service) checkFollower(store uint64, needsSpace bool) error {
 // start runs the forwarders, and waits until a quorum has accepted. They send payload, or the chunks of pushChunk if it is nil.
 func (f *fanout) start(ctx context.Context, payload *sidestore.Payload) error {
 	if payload != nil {
-		f.endChunks(payload.Manifest())
+		f.endChunks(payload.PayloadInfo())
 	}
 	for _, w := range f.forwarders {
 		if w.getState() != stateFailed {
@@ -267,10 +267,10 @@ func (f *fanout) recordLateSyncs(quorumTime time.Time) {
 	}
 }
 
-// endChunks tells the forwarders that no chunk follows. manifest is nil if the upload failed.
-func (f *fanout) endChunks(manifest *pb.Manifest) {
+// endChunks tells the forwarders that no chunk follows. payloadInfo is nil if the upload failed.
+func (f *fanout) endChunks(payloadInfo *pb.PayloadInfo) {
 	f.endOnce.Do(func() {
-		f.manifest = manifest
+		f.payloadInfo = payloadInfo
 		for _, w := range f.forwarders {
 			if w.chunks != nil {
 				close(w.chunks)
@@ -291,7 +291,7 @@ func (f *fanout) sendDecision(decision pb.BulkMessage_Kind) {
 func (f *fanout) cancel() {
 	f.endChunks(nil)
 	f.sendDecision(pb.BulkMessage_KIND_ABORT)
-	if f.manifest == nil {
+	if f.payloadInfo == nil {
 		for _, w := range f.forwarders {
 			w.fail(context.Canceled)
 		}

@@ -23,7 +23,7 @@ type fetchRequest struct {
 	// stopsAfterSlowChunk means that another source may have returned.
 	stopsAfterSlowChunk bool
 	groupID             uint64
-	manifest            *pb.Manifest
+	payloadInfo         *pb.PayloadInfo
 	sources             []uint64
 	class               scheduler.Class
 }
@@ -33,8 +33,8 @@ type fetchRequest struct {
 // the store's grace period. An urgent fetch does not wait for background ones.
 // Errors are *api.Error, with CODE_NOT_FOUND if every source answered that it
 // has no undamaged copy.
-func (s *Service) Fetch(ctx context.Context, groupID uint64, manifest *pb.Manifest, sources []uint64, urgent bool) error {
-	if err := validateManifest(manifest); err != nil {
+func (s *Service) Fetch(ctx context.Context, groupID uint64, payloadInfo *pb.PayloadInfo, sources []uint64, urgent bool) error {
+	if err := validatePayloadInfo(payloadInfo); err != nil {
 		return api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "fetch for group %d: %v", groupID, err)
 	}
 	taskCtx, end, err := s.beginTask(ctx)
@@ -42,7 +42,7 @@ func (s *Service) Fetch(ctx context.Context, groupID uint64, manifest *pb.Manife
 		return s.toRefusal(ctx, err)
 	}
 	defer end()
-	payload, err := s.obtainPayload(taskCtx, fetchRequest{groupID: groupID, manifest: manifest, sources: sources, class: getFetchClass(urgent)})
+	payload, err := s.obtainPayload(taskCtx, fetchRequest{groupID: groupID, payloadInfo: payloadInfo, sources: sources, class: getFetchClass(urgent)})
 	if err != nil {
 		return s.toRefusal(taskCtx, err)
 	}
@@ -53,20 +53,20 @@ func (s *Service) Fetch(ctx context.Context, groupID uint64, manifest *pb.Manife
 // Repair fetches the payload of a damaged reference. The store replaces the
 // damaged file when the copy is synced. Errors are as for Fetch.
 func (s *Service) Repair(ctx context.Context, reference sidestore.Reference, sources []uint64) error {
-	return s.Fetch(ctx, reference.Name.GroupID, reference.Manifest, sources, false)
+	return s.Fetch(ctx, reference.Name.GroupID, reference.PayloadInfo, sources, false)
 }
 
 // obtainPayload holds no admission while it waits for another transfer, and no claim while it waits for admission.
 func (s *Service) obtainPayload(ctx context.Context, request fetchRequest) (*sidestore.Payload, error) {
-	key := payloadKey{groupID: request.groupID, uploadID: string(request.manifest.UploadId)}
+	key := payloadKey{groupID: request.groupID, uploadID: string(request.payloadInfo.UploadId)}
 	for {
-		if payload := s.files.Acquire(request.groupID, request.manifest); payload != nil {
+		if payload := s.files.Acquire(request.groupID, request.payloadInfo); payload != nil {
 			return payload, nil
 		}
 		if err := s.claims.joinClaim(ctx, key, request.class); err != nil {
 			return nil, err
 		}
-		if payload := s.files.Acquire(request.groupID, request.manifest); payload != nil {
+		if payload := s.files.Acquire(request.groupID, request.payloadInfo); payload != nil {
 			return payload, nil
 		}
 		permit, err := s.queues.admitFetch(ctx, request)
@@ -88,16 +88,16 @@ func (s *Service) tryFetch(ctx context.Context, key payloadKey, request fetchReq
 		return nil, errSuperseded
 	}
 	defer owner.release()
-	if payload := s.files.Acquire(request.groupID, request.manifest); payload != nil {
+	if payload := s.files.Acquire(request.groupID, request.payloadInfo); payload != nil {
 		return payload, nil
 	}
-	if err := s.createFile(owner, int64(request.manifest.SizeBytes), request.class); err != nil {
+	if err := s.createFile(owner, int64(request.payloadInfo.SizeBytes), request.class); err != nil {
 		return nil, err
 	}
 	if err := s.downloadChunks(owner.ctx, request, owner); err != nil {
 		return nil, err
 	}
-	return owner.finishFile(ctx, request.manifest)
+	return owner.finishFile(ctx, request.payloadInfo)
 }
 
 var errSlowChunk = errors.New("a chunk took longer than peerTimeout")
@@ -107,7 +107,7 @@ var errSlowChunk = errors.New("a chunk took longer than peerTimeout")
 // After each slow chunk, it tries the unreachable sources again.
 func (s *Service) downloadChunks(ctx context.Context, request fetchRequest, owner *claim) error {
 	code := api.Code_CODE_NOT_FOUND
-	causes := []string{fmt.Sprintf("no source has upload %x of group %d", request.manifest.UploadId, request.groupID)}
+	causes := []string{fmt.Sprintf("no source has upload %x of group %d", request.payloadInfo.UploadId, request.groupID)}
 	if request.class != scheduler.ClassQuorum {
 		request.sources = s.orderSourcesByLoad(request.sources)
 	}
@@ -153,18 +153,18 @@ func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchR
 	defer fetchCount.Add(-1)
 	firstIndex, class := int(owner.chunkCount.Load()), owner.getClass()
 	conn, _, err := s.openStream(ctx, store, timeout, &pb.BulkMessage{
-		Kind:       pb.BulkMessage_KIND_FETCH,
-		GroupId:    request.groupID,
-		Manifest:   request.manifest,
-		FirstChunk: uint64(firstIndex),
-		Urgent:     class == scheduler.ClassQuorum,
+		Kind:        pb.BulkMessage_KIND_FETCH,
+		GroupId:     request.groupID,
+		PayloadInfo: request.payloadInfo,
+		FirstChunk:  uint64(firstIndex),
+		Urgent:      class == scheduler.ClassQuorum,
 	}, pb.BulkMessage_KIND_ACCEPT)
 	if err != nil {
 		return err
 	}
 	defer func() { conn.end(err == nil) }()
 	chunkStartTime := time.Now()
-	for range request.manifest.ChunkChecksums[firstIndex:] {
+	for range request.payloadInfo.ChunkChecksums[firstIndex:] {
 		if owner.getClass() != class {
 			return errBecameUrgent
 		}
@@ -172,15 +172,15 @@ func (s *Service) downloadFrom(ctx context.Context, store uint64, request fetchR
 			return errSlowChunk
 		}
 		chunkStartTime = time.Now()
-		if err := s.downloadChunk(ctx, conn, request.manifest, owner, timeout); err != nil {
+		if err := s.downloadChunk(ctx, conn, request.payloadInfo, owner, timeout); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// downloadChunk stores the next chunk of file only if it matches manifest.
-func (s *Service) downloadChunk(ctx context.Context, conn net.Conn, manifest *pb.Manifest, owner *claim, timeout time.Duration) error {
+// downloadChunk stores the next chunk of file only if it matches payloadInfo.
+func (s *Service) downloadChunk(ctx context.Context, conn net.Conn, payloadInfo *pb.PayloadInfo, owner *claim, timeout time.Duration) error {
 	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
@@ -189,12 +189,12 @@ func (s *Service) downloadChunk(ctx context.Context, conn net.Conn, manifest *pb
 		return err
 	}
 	// While another source is untried, a slow one is replaced.
-	return s.storeChunk(ctx, conn, header, owner, manifest, timeout == peerTimeout)
+	return s.storeChunk(ctx, conn, header, owner, payloadInfo, timeout == peerTimeout)
 }
 
 // serveFetch is the source's side of a fetch.
 func (s *Service) serveFetch(ctx context.Context, from uint64, conn net.Conn, request *pb.BulkMessage) error {
-	payload := s.files.Acquire(request.GroupId, request.Manifest)
+	payload := s.files.Acquire(request.GroupId, request.PayloadInfo)
 	if payload == nil {
 		return api.Refusedf(api.Code_CODE_NOT_FOUND, "no undamaged copy of the payload")
 	}

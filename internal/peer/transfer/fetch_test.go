@@ -18,10 +18,10 @@ import (
 )
 
 // stageWithoutStore3 leaves data pinned on stores 1 and 2.
-func stageWithoutStore3(t *testing.T, c *testCluster, uploadNumber uint64, data []byte) *pb.Manifest {
+func stageWithoutStore3(t *testing.T, c *testCluster, uploadNumber uint64, data []byte) *pb.PayloadInfo {
 	request := c.buildRequest(1, uploadNumber, data)
 	request.Followers, request.Voters = []uint64{2}, []uint64{2}
-	return c.nodes[1].mustStage(t, request).Manifest()
+	return c.nodes[1].mustStage(t, request).PayloadInfo()
 }
 
 // corruptChunk overwrites bytes in a chunk of the node's only side file.
@@ -39,41 +39,41 @@ func (n *testNode) corruptChunk(t *testing.T, index int64) {
 func TestFetchCombinesTheGoodChunksOfDamagedSources(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		data := generateData(1, 8*mib+3)
-		manifest := stageWithoutStore3(t, c, 1, data)
+		payloadInfo := stageWithoutStore3(t, c, 1, data)
 		c.nodes[1].corruptChunk(t, 5)
 		c.nodes[2].corruptChunk(t, 2)
-		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{1, 2}, true))
-		c.nodes[3].requirePayload(t, manifest, data)
+		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, payloadInfo, []uint64{1, 2}, true))
+		c.nodes[3].requirePayload(t, payloadInfo, data)
 	})
 }
 
 func TestFetchTellsAMissingPayloadFromAnUnreachableSource(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
-		manifest := stageWithoutStore3(t, c, 1, generateData(1, 2*mib))
+		payloadInfo := stageWithoutStore3(t, c, 1, generateData(1, 2*mib))
 		c.nodes[1].corruptChunk(t, 1)
 		c.nodes[2].corruptChunk(t, 1)
-		err := c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{1, 2}, false)
+		err := c.nodes[3].Fetch(t.Context(), testGroupID, payloadInfo, []uint64{1, 2}, false)
 		requireRefusal(t, err, api.Code_CODE_NOT_FOUND, "damaged")
 		c.nodes[2].stop()
-		err = c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{1, 2}, false)
+		err = c.nodes[3].Fetch(t.Context(), testGroupID, payloadInfo, []uint64{1, 2}, false)
 		requireRefusal(t, err, api.Code_CODE_UNAVAILABLE, "from node host2")
-		require.Nil(t, c.nodes[3].files.Acquire(testGroupID, manifest))
+		require.Nil(t, c.nodes[3].files.Acquire(testGroupID, payloadInfo))
 
 		err = c.nodes[3].Fetch(t.Context(), testGroupID, nil, []uint64{1}, false)
 		requireRefusal(t, err, api.Code_CODE_INVALID_ARGUMENT, "upload ID has 0 bytes")
 	})
 }
 
-func TestDownloadRejectsAChunkThatDiffersFromTheManifest(t *testing.T) {
+func TestDownloadRejectsAChunkThatDiffersFromThePayloadInfo(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
-		manifest := stageWithoutStore3(t, c, 1, generateData(1, 2*mib))
-		request := &pb.BulkMessage{Kind: pb.BulkMessage_KIND_FETCH, GroupId: testGroupID, Manifest: manifest, FirstChunk: 1}
+		payloadInfo := stageWithoutStore3(t, c, 1, generateData(1, 2*mib))
+		request := &pb.BulkMessage{Kind: pb.BulkMessage_KIND_FETCH, GroupId: testGroupID, PayloadInfo: payloadInfo, FirstChunk: 1}
 		conn, _, err := c.nodes[3].openStream(t.Context(), 1, peerTimeout, request, pb.BulkMessage_KIND_ACCEPT)
 		require.NoError(t, err)
 		defer conn.end(false)
 		owner := &claim{}
 		owner.writer.Store(&sidestore.Writer{})
-		err = c.nodes[3].downloadChunk(t.Context(), conn, manifest, owner, peerTimeout)
+		err = c.nodes[3].downloadChunk(t.Context(), conn, payloadInfo, owner, peerTimeout)
 		require.ErrorIs(t, err, sidestore.ErrMismatch)
 	})
 }
@@ -81,17 +81,17 @@ func TestDownloadRejectsAChunkThatDiffersFromTheManifest(t *testing.T) {
 func TestFetchLeavesAStalledSource(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		data := generateData(1, 4*mib)
-		manifest := stageWithoutStore3(t, c, 1, data)
+		payloadInfo := stageWithoutStore3(t, c, 1, data)
 		c.nodes[1].setFaults(t, onOperation(faultfs.OperationRead, faultfs.Rule{Stall: true, SkipCount: 2}))
 		// Two fetches that superseded each other would restart at store 1 forever.
 		ctx, cancel := context.WithTimeout(t.Context(), 2*peerTimeout)
 		defer cancel()
 		var fetches errgroup.Group
 		for range 2 {
-			fetches.Go(func() error { return c.nodes[3].Fetch(ctx, testGroupID, manifest, []uint64{1, 2}, true) })
+			fetches.Go(func() error { return c.nodes[3].Fetch(ctx, testGroupID, payloadInfo, []uint64{1, 2}, true) })
 		}
 		require.NoError(t, fetches.Wait())
-		c.nodes[3].requirePayload(t, manifest, data)
+		c.nodes[3].requirePayload(t, payloadInfo, data)
 	})
 }
 
@@ -99,15 +99,15 @@ func TestFetchLeavesAStalledSource(t *testing.T) {
 func TestManyFetchesWaitOnceForAStalledSource(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		data := generateData(1, windowBytes)
-		var manifests []*pb.Manifest
+		var payloadInfos []*pb.PayloadInfo
 		for uploadNumber := range uint64(3 * fetchWindowCount) {
-			manifests = append(manifests, stageWithoutStore3(t, c, uploadNumber, data))
+			payloadInfos = append(payloadInfos, stageWithoutStore3(t, c, uploadNumber, data))
 		}
 		c.nodes[1].setFaults(t, onOperation(faultfs.OperationRead, faultfs.Rule{Stall: true}))
 		startTime := time.Now()
 		var fetches errgroup.Group
-		for _, manifest := range manifests {
-			fetches.Go(func() error { return c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{1, 2}, false) })
+		for _, payloadInfo := range payloadInfos {
+			fetches.Go(func() error { return c.nodes[3].Fetch(t.Context(), testGroupID, payloadInfo, []uint64{1, 2}, false) })
 		}
 		require.NoError(t, fetches.Wait())
 		require.Less(t, time.Since(startTime), 4*time.Second)
@@ -117,20 +117,22 @@ func TestManyFetchesWaitOnceForAStalledSource(t *testing.T) {
 func TestFetchReturnsToASlowSourceThatHasTheOnlyCopy(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		data := generateData(1, 2*mib)
-		manifest := stageWithoutStore3(t, c, 1, data)
+		payloadInfo := stageWithoutStore3(t, c, 1, data)
 		c.nodes[2].corruptChunk(t, 0)
 		c.nodes[1].setFaults(t, onOperation(faultfs.OperationRead, faultfs.Rule{Delay: peerTimeout / 2}))
-		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{1, 2}, true))
-		c.nodes[3].requirePayload(t, manifest, data)
+		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, payloadInfo, []uint64{1, 2}, true))
+		c.nodes[3].requirePayload(t, payloadInfo, data)
 	})
 }
 
 func TestConcurrentFetchesTransferAPayloadOnce(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
-		manifest := stageWithoutStore3(t, c, 1, generateData(1, 7*mib))
+		payloadInfo := stageWithoutStore3(t, c, 1, generateData(1, 7*mib))
 		var fetches errgroup.Group
 		for index := range 20 {
-			fetches.Go(func() error { return c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{2}, index%2 == 0) })
+			fetches.Go(func() error {
+				return c.nodes[3].Fetch(t.Context(), testGroupID, payloadInfo, []uint64{2}, index%2 == 0)
+			})
 		}
 		require.NoError(t, fetches.Wait())
 		require.EqualValues(t, 7*mib, c.nodes[3].writeRate.totalBytes.Load())
@@ -142,7 +144,7 @@ func TestFetchJoinsARunningUpload(t *testing.T) {
 		c.nodes[3].setFaults(t, onOperation(faultfs.OperationSync, faultfs.Rule{Delay: 3 * time.Second}))
 		staged := c.nodes[1].mustStage(t, c.buildRequest(1, 1, generateData(1, 3*mib)))
 		require.Equal(t, []uint64{2}, staged.ListSyncedStores())
-		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, staged.Manifest(), nil, true))
+		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, staged.PayloadInfo(), nil, true))
 		advanceTime(time.Second)
 		require.Equal(t, []uint64{2, 3}, staged.ListSyncedStores())
 	})
@@ -151,22 +153,22 @@ func TestFetchJoinsARunningUpload(t *testing.T) {
 func TestFetchSupersedesAnUploadWhoseClientStalls(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		data := generateData(1, 3*mib)
-		manifest := stageWithoutStore3(t, c, 1, data)
+		payloadInfo := stageWithoutStore3(t, c, 1, data)
 		c.nodes[1].startUpload(t.Context(), t, c.buildRequest(1, 1, data)).send(t, data[:mib])
 		advanceTime(time.Second)
 		startTime := time.Now()
-		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{2}, true))
+		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, payloadInfo, []uint64{2}, true))
 		require.Less(t, time.Since(startTime), 2*sourceTimeout)
-		c.nodes[3].requirePayload(t, manifest, data)
+		c.nodes[3].requirePayload(t, payloadInfo, data)
 	})
 }
 
 func TestRepairReplacesADamagedFile(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		data, n := generateData(1, 3*mib), c.nodes[2]
-		manifest := stageWithoutStore3(t, c, 1, data)
-		reference := sidestore.Reference{Name: sidestore.FileName{GroupID: testGroupID, Index: 4, Term: 2}, Manifest: manifest}
-		payload := n.files.Acquire(testGroupID, manifest)
+		payloadInfo := stageWithoutStore3(t, c, 1, data)
+		reference := sidestore.Reference{Name: sidestore.FileName{GroupID: testGroupID, Index: 4, Term: 2}, PayloadInfo: payloadInfo}
+		payload := n.files.Acquire(testGroupID, payloadInfo)
 		_, err := n.files.Link([]sidestore.Link{{Payload: payload, Name: reference.Name}})
 		require.NoError(t, err)
 		payload.Unpin()
@@ -181,11 +183,11 @@ func TestRepairReplacesADamagedFile(t *testing.T) {
 
 // FuzzReadMessage frames each input correctly, so that it reaches the decoder and the validation.
 func FuzzReadMessage(f *testing.F) {
-	manifest := &pb.Manifest{UploadId: make([]byte, api.UploadIDBytes), SizeBytes: mib + 1, ChunkChecksums: []uint64{1, 2}}
+	payloadInfo := &pb.PayloadInfo{UploadId: make([]byte, api.UploadIDBytes), SizeBytes: mib + 1, ChunkChecksums: []uint64{1, 2}}
 	for _, seed := range []*pb.BulkMessage{
-		{Kind: pb.BulkMessage_KIND_OFFER, UploadId: manifest.UploadId, SizeBytes: -1},
-		{Kind: pb.BulkMessage_KIND_FETCH, Manifest: manifest, FirstChunk: 2},
-		{Kind: pb.BulkMessage_KIND_FETCH, Manifest: manifest, FirstChunk: 3},
+		{Kind: pb.BulkMessage_KIND_OFFER, UploadId: payloadInfo.UploadId, SizeBytes: -1},
+		{Kind: pb.BulkMessage_KIND_FETCH, PayloadInfo: payloadInfo, FirstChunk: 2},
+		{Kind: pb.BulkMessage_KIND_FETCH, PayloadInfo: payloadInfo, FirstChunk: 3},
 		{Kind: pb.BulkMessage_KIND_CHUNK, SizeBytes: mib + 1},
 		{Kind: pb.BulkMessage_KIND_END},
 		{Kind: pb.BulkMessage_KIND_ERROR},
@@ -202,12 +204,12 @@ func FuzzReadMessage(f *testing.F) {
 		case pb.BulkMessage_KIND_CHUNK:
 			require.True(t, message.SizeBytes > 0 && message.SizeBytes <= sidestore.ChunkBytes)
 		case pb.BulkMessage_KIND_OFFER:
-			require.True(t, message.Manifest != nil || len(message.UploadId) == api.UploadIDBytes)
+			require.True(t, message.PayloadInfo != nil || len(message.UploadId) == api.UploadIDBytes)
 		case pb.BulkMessage_KIND_FETCH:
-			require.LessOrEqual(t, message.FirstChunk, uint64(len(message.Manifest.ChunkChecksums)))
+			require.LessOrEqual(t, message.FirstChunk, uint64(len(message.PayloadInfo.ChunkChecksums)))
 			fallthrough
 		case pb.BulkMessage_KIND_END:
-			require.Len(t, message.Manifest.ChunkChecksums, sidestore.CountChunks(int64(message.Manifest.SizeBytes)))
+			require.Len(t, message.PayloadInfo.ChunkChecksums, sidestore.CountChunks(int64(message.PayloadInfo.SizeBytes)))
 		default:
 			require.Error(t, err)
 		}

@@ -58,13 +58,13 @@ func (s *Service) writeChunk(ctx context.Context, owner *claim, chunk *sidestore
 	return nil
 }
 
-// finishFile checks the chunks against manifest, syncs the file and returns it pinned.
-func (c *claim) finishFile(ctx context.Context, manifest *pb.Manifest) (*sidestore.Payload, error) {
+// finishFile checks the chunks against payloadInfo, syncs the file and returns it pinned.
+func (c *claim) finishFile(ctx context.Context, payloadInfo *pb.PayloadInfo) (*sidestore.Payload, error) {
 	writer := c.writer.Load()
 	defer context.AfterFunc(ctx, writer.Abort)()
-	payload, err := writer.Finish(manifest)
+	payload, err := writer.Finish(payloadInfo)
 	if err != nil {
-		return nil, fmt.Errorf("sync payload of %d bytes: %w", manifest.GetSizeBytes(), err)
+		return nil, fmt.Errorf("sync payload of %d bytes: %w", payloadInfo.GetSizeBytes(), err)
 	}
 	return payload, nil
 }

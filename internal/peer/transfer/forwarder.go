@@ -75,7 +75,7 @@ func (w *forwarder) run(ctx context.Context, payload *sidestore.Payload) (err er
 		offer.JobWeight = f.request.JobWeight
 	}
 	if payload != nil {
-		offer.Manifest = payload.Manifest()
+		offer.PayloadInfo = payload.PayloadInfo()
 	}
 	conn, reply, err := f.service.openStream(ctx, w.store, peerTimeout, offer, pb.BulkMessage_KIND_ACCEPT, pb.BulkMessage_KIND_SYNCED)
 	if err != nil {
@@ -90,10 +90,10 @@ func (w *forwarder) run(ctx context.Context, payload *sidestore.Payload) (err er
 	} else if reply, err = w.sendUpload(ctx, conn, payload); err != nil {
 		return err
 	}
-	if f.manifest == nil {
+	if f.payloadInfo == nil {
 		return context.Canceled
 	}
-	if !f.manifest.EqualVT(reply.Manifest) {
+	if !f.payloadInfo.EqualVT(reply.PayloadInfo) {
 		// An earlier attempt had other bytes. Removing them lets the next attempt succeed.
 		return errors.Join(fmt.Errorf("holds other bytes for upload %x", offer.UploadId),
 			writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_ABORT}))
@@ -148,7 +148,7 @@ func (w *forwarder) sendChunks(ctx context.Context, conn net.Conn, payload *side
 		return err
 	}
 	w.hasSentAllChunks.Store(true)
-	if err := writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_END, Manifest: w.fanout.manifest}); err != nil {
+	if err := writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_END, PayloadInfo: w.fanout.payloadInfo}); err != nil {
 		return err
 	}
 	return conn.SetReadDeadline(time.Now().Add(syncTimeout))
@@ -160,7 +160,7 @@ func (w *forwarder) forwardChunks(ctx context.Context, conn net.Conn) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case chunk, isOpen := <-w.chunks:
-			if !isOpen && w.fanout.manifest == nil {
+			if !isOpen && w.fanout.payloadInfo == nil {
 				return context.Canceled
 			} else if !isOpen {
 				return nil

@@ -236,19 +236,19 @@ func requireRefusal(t *testing.T, err error, code api.Code, message string) {
 	require.ErrorContains(t, err, message)
 }
 
-func (n *testNode) requirePayload(t *testing.T, manifest *pb.Manifest, expected []byte) {
+func (n *testNode) requirePayload(t *testing.T, payloadInfo *pb.PayloadInfo, expected []byte) {
 	t.Helper()
-	payload := n.files.Acquire(testGroupID, manifest)
+	payload := n.files.Acquire(testGroupID, payloadInfo)
 	require.NotNil(t, payload)
 	defer payload.Unpin()
 	var actual []byte
-	require.NoError(t, payload.ReadChunks(t.Context(), n.readPool, 0, len(manifest.ChunkChecksums), scheduler.ClassRead,
+	require.NoError(t, payload.ReadChunks(t.Context(), n.readPool, 0, len(payloadInfo.ChunkChecksums), scheduler.ClassRead,
 		func(_ int, chunk *sidestore.Chunk) error {
 			actual = append(actual, chunk.Bytes()...)
 			return nil
 		}))
 	require.True(t, bytes.Equal(expected, actual), "payload differs")
-	require.Equal(t, api.ComputeDigest(expected), manifest.Digest)
+	require.Equal(t, api.ComputeDigest(expected), payloadInfo.Digest)
 }
 
 // requireNothingLeft checks that no store has a file, a claim, an admission or a chunk.

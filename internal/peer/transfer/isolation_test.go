@@ -40,7 +40,7 @@ func TestPausedUploadsKeepOnlyTheSpaceThatTheyHaveWritten(t *testing.T) {
 		}
 
 		staged := paused.finish(t, data[2*mib:])
-		c.nodes[3].requirePayload(t, staged.Manifest(), data)
+		c.nodes[3].requirePayload(t, staged.PayloadInfo(), data)
 		staged.Abort()
 		for _, upload := range silent {
 			require.NoError(t, upload.client.Close())
@@ -131,29 +131,29 @@ func TestUrgentFetchPassesTheUploadsThatWaitForTheDisk(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		const writeDelay, chunkCount = 100 * time.Millisecond, 16
 		data := make([]byte, chunkCount*mib)
-		manifest := stageWithoutStore3(t, c, 1, data)
+		payloadInfo := stageWithoutStore3(t, c, 1, data)
 		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Delay: writeDelay}))
 		defer c.runUploads(t, 2, 24, data[:mib], func(request *StageRequest) {
 			request.Followers, request.Voters = []uint64{3}, []uint64{3}
 		})()
 		advanceTime(200 * time.Millisecond)
 		startBytes := c.nodes[3].writeRate.totalBytes.Load()
-		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{1}, true))
+		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, payloadInfo, []uint64{1}, true))
 		require.Less(t, c.nodes[3].writeRate.totalBytes.Load()-startBytes, int64(2*len(data)))
 	})
 }
 
 func TestUrgentFetchDoesNotWaitForTheSourcesReadBuffers(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
-		manifest := stageWithoutStore3(t, c, 1, make([]byte, 8*mib))
+		payloadInfo := stageWithoutStore3(t, c, 1, make([]byte, 8*mib))
 		for range 50 { // Store 2 reads none of these streams.
-			request := &pb.BulkMessage{Kind: pb.BulkMessage_KIND_FETCH, GroupId: testGroupID, Manifest: manifest}
+			request := &pb.BulkMessage{Kind: pb.BulkMessage_KIND_FETCH, GroupId: testGroupID, PayloadInfo: payloadInfo}
 			conn, _, err := c.nodes[2].openStream(t.Context(), 1, peerTimeout, request, pb.BulkMessage_KIND_ACCEPT)
 			require.NoError(t, err)
 			defer conn.end(false)
 		}
 		startTime := time.Now()
-		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{1}, true))
+		require.NoError(t, c.nodes[3].Fetch(t.Context(), testGroupID, payloadInfo, []uint64{1}, true))
 		require.Less(t, time.Since(startTime), time.Second)
 	})
 }
@@ -161,17 +161,17 @@ func TestUrgentFetchDoesNotWaitForTheSourcesReadBuffers(t *testing.T) {
 func TestRunningFetchBecomesUrgentOnItsSourceAndKeepsItsProgress(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		data := generateData(1, 16*mib)
-		manifest := stageWithoutStore3(t, c, 1, data)
+		payloadInfo := stageWithoutStore3(t, c, 1, data)
 		c.network.SetBandwidth("host1", 10*mib)
 		var fetches errgroup.Group
 		for _, isUrgent := range []bool{false, true} {
-			fetches.Go(func() error { return c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{1}, isUrgent) })
+			fetches.Go(func() error { return c.nodes[3].Fetch(t.Context(), testGroupID, payloadInfo, []uint64{1}, isUrgent) })
 			advanceTime(500 * time.Millisecond)
 		}
 		require.NoError(t, fetches.Wait())
 		require.EqualValues(t, len(data), c.nodes[3].writeRate.totalBytes.Load())
 		require.Positive(t, c.nodes[1].files.GetQueue().GetStats().Classes[scheduler.ClassQuorum].GrantedBytes)
-		c.nodes[3].requirePayload(t, manifest, data)
+		c.nodes[3].requirePayload(t, payloadInfo, data)
 	})
 }
 
@@ -237,12 +237,12 @@ func TestUploadWaitsForTheSyncOfABusyFollower(t *testing.T) {
 func TestCatchUpUsesAllSources(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		const sourceBytesPerSecond = 20 * mib
-		manifests := []*pb.Manifest{stageWithoutStore3(t, c, 1, make([]byte, 8*mib)), stageWithoutStore3(t, c, 2, make([]byte, 8*mib))}
+		payloadInfos := []*pb.PayloadInfo{stageWithoutStore3(t, c, 1, make([]byte, 8*mib)), stageWithoutStore3(t, c, 2, make([]byte, 8*mib))}
 		c.network.SetBandwidth("host1", sourceBytesPerSecond)
 		c.network.SetBandwidth("host2", sourceBytesPerSecond)
 		var fetches errgroup.Group
-		for _, manifest := range manifests {
-			fetches.Go(func() error { return c.nodes[3].Fetch(t.Context(), testGroupID, manifest, []uint64{1, 2}, false) })
+		for _, payloadInfo := range payloadInfos {
+			fetches.Go(func() error { return c.nodes[3].Fetch(t.Context(), testGroupID, payloadInfo, []uint64{1, 2}, false) })
 			advanceTime(10 * time.Millisecond)
 		}
 		for _, source := range []uint64{1, 2} {

@@ -27,8 +27,8 @@ func TestNodesForwardToEachOtherOverLoopback(t *testing.T) {
 	require.NoError(t, uploads.Wait())
 	for index, staged := range results {
 		for _, n := range c.nodes[1:] {
-			require.NoError(t, n.Fetch(t.Context(), testGroupID, staged.Manifest(), []uint64{1, 2, 3}, true))
-			n.requirePayload(t, staged.Manifest(), payloads[index])
+			require.NoError(t, n.Fetch(t.Context(), testGroupID, staged.PayloadInfo(), []uint64{1, 2, 3}, true))
+			n.requirePayload(t, staged.PayloadInfo(), payloads[index])
 		}
 		staged.Abort()
 	}
@@ -87,7 +87,7 @@ func writeThreeCopies(ctx context.Context, c *testCluster, request StageRequest,
 					chunk.Release()
 				}
 			}
-			payload, err := owner.finishFile(ctx, sidestore.ComputeManifest(request.UploadID, data))
+			payload, err := owner.finishFile(ctx, sidestore.ComputePayloadInfo(request.UploadID, data))
 			if err == nil {
 				payload.Discard()
 			}

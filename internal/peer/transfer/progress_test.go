@@ -38,15 +38,15 @@ func TestChunkDeadlineFollowsProgress(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
-				manifest, n := stageWithoutStore3(t, c, 1, generateData(1, mib)), c.nodes[3]
-				request := &pb.BulkMessage{Kind: pb.BulkMessage_KIND_FETCH, GroupId: testGroupID, Manifest: manifest}
+				payloadInfo, n := stageWithoutStore3(t, c, 1, generateData(1, mib)), c.nodes[3]
+				request := &pb.BulkMessage{Kind: pb.BulkMessage_KIND_FETCH, GroupId: testGroupID, PayloadInfo: payloadInfo}
 				conn, _, err := n.openStream(t.Context(), 1, peerTimeout, request, pb.BulkMessage_KIND_ACCEPT)
 				require.NoError(t, err)
 				defer conn.end(false)
-				owner := n.claims.tryClaim(t.Context(), payloadKey{groupID: testGroupID, uploadID: string(manifest.UploadId)})
+				owner := n.claims.tryClaim(t.Context(), payloadKey{groupID: testGroupID, uploadID: string(payloadInfo.UploadId)})
 				defer owner.release()
 				require.NoError(t, n.createFile(owner, mib, scheduler.ClassCatchUp))
-				err = n.downloadChunk(t.Context(), throttledConn{conn, test.bytesPerSecond}, manifest, owner, getSourceTimeout(test.hasFallback))
+				err = n.downloadChunk(t.Context(), throttledConn{conn, test.bytesPerSecond}, payloadInfo, owner, getSourceTimeout(test.hasFallback))
 				require.ErrorIs(t, err, test.expected)
 			})
 		})
@@ -127,11 +127,11 @@ func TestMessageDeadlineFollowsProgress(t *testing.T) {
 
 func TestFetchFromASlowSourceTriesAnUnreachableOneAgain(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
-		manifest, n := stageWithoutStore3(t, c, 1, generateData(1, 3*mib)), c.nodes[3]
+		payloadInfo, n := stageWithoutStore3(t, c, 1, generateData(1, 3*mib)), c.nodes[3]
 		c.readBytesPerSecond.Store(64 << 10)
 		c.failedDialCount.Store(1)
 		result := make(chan error, 1)
-		go func() { result <- n.Fetch(t.Context(), testGroupID, manifest, []uint64{1, 2}, true) }()
+		go func() { result <- n.Fetch(t.Context(), testGroupID, payloadInfo, []uint64{1, 2}, true) }()
 		time.Sleep(8 * time.Second)
 		require.EqualValues(t, 1, n.followers.get(2).fetchCount.Load(), "the source of the first chunk")
 		time.Sleep(16 * time.Second)
@@ -178,10 +178,10 @@ func TestStreamOnACongestedLinkOutlastsAPause(t *testing.T) {
 
 func TestFetchOnACongestedLinkLeavesAFailedSource(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
-		manifest, n := stageWithoutStore3(t, c, 1, generateData(1, 3*mib)), c.nodes[3]
+		payloadInfo, n := stageWithoutStore3(t, c, 1, generateData(1, 3*mib)), c.nodes[3]
 		c.network.SetBandwidth("host1", 128<<10)
 		result := make(chan error, 1)
-		go func() { result <- n.Fetch(t.Context(), testGroupID, manifest, []uint64{1}, true) }()
+		go func() { result <- n.Fetch(t.Context(), testGroupID, payloadInfo, []uint64{1}, true) }()
 		advanceTime(peerTimeout)
 		require.Empty(t, result)
 		c.network.Partition("host1", "host3")

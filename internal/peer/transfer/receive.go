@@ -29,7 +29,7 @@ func (s *Service) serveOffer(ctx context.Context, conn net.Conn, offer *pb.BulkM
 		return err
 	}
 	defer payload.Unpin()
-	if err := writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_SYNCED, Manifest: payload.Manifest()}); err != nil {
+	if err := writeMessage(conn, &pb.BulkMessage{Kind: pb.BulkMessage_KIND_SYNCED, PayloadInfo: payload.PayloadInfo()}); err != nil {
 		return err
 	}
 	decision, err := readMessage(conn, pb.BulkMessage_KIND_RELEASE, pb.BulkMessage_KIND_ABORT)
@@ -41,8 +41,8 @@ func (s *Service) serveOffer(ctx context.Context, conn net.Conn, offer *pb.BulkM
 
 // receiveOffer returns the offered payload, pinned. It receives it only if this node lacks it.
 func (s *Service) receiveOffer(ctx context.Context, conn net.Conn, offer *pb.BulkMessage) (*sidestore.Payload, error) {
-	if offer.Manifest != nil {
-		offer.UploadId, offer.SizeBytes = offer.Manifest.UploadId, int64(offer.Manifest.SizeBytes)
+	if offer.PayloadInfo != nil {
+		offer.UploadId, offer.SizeBytes = offer.PayloadInfo.UploadId, int64(offer.PayloadInfo.SizeBytes)
 	}
 	owner, err := s.claims.takeClaim(ctx, payloadKey{groupID: offer.GroupId, uploadID: string(offer.UploadId)})
 	if err != nil {
@@ -60,33 +60,33 @@ func (s *Service) receiveOffer(ctx context.Context, conn net.Conn, offer *pb.Bul
 		return nil, err
 	}
 	defer s.startProgressReports(conn)()
-	manifest, err := s.receiveChunks(owner.ctx, conn, owner)
+	payloadInfo, err := s.receiveChunks(owner.ctx, conn, owner)
 	if err != nil {
 		return nil, err
 	}
 	// The payload is complete, so a transfer that supersedes this one waits for the sync and then finds it.
 	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
 	defer cancel()
-	return owner.finishFile(ctx, manifest)
+	return owner.finishFile(ctx, payloadInfo)
 }
 
-// acquireOffered returns the local copy that may be the offered payload, or nil. The leader compares the manifests.
+// acquireOffered returns the local copy that may be the offered payload, or nil. The leader compares the payload info.
 func (s *Service) acquireOffered(offer *pb.BulkMessage) *sidestore.Payload {
-	if offer.Manifest != nil {
-		return s.files.Acquire(offer.GroupId, offer.Manifest)
+	if offer.PayloadInfo != nil {
+		return s.files.Acquire(offer.GroupId, offer.PayloadInfo)
 	}
 	return s.files.AcquireUpload(offer.GroupId, offer.UploadId)
 }
 
-// receiveChunks writes chunks to owner's file until END, and returns its manifest. There
+// receiveChunks writes chunks to owner's file until END, and returns its payload info. There
 // is no timeout between chunks: the client sets their pace, and the transport
 // closes the connection of a leader that fails.
-func (s *Service) receiveChunks(ctx context.Context, conn net.Conn, owner *claim) (*pb.Manifest, error) {
+func (s *Service) receiveChunks(ctx context.Context, conn net.Conn, owner *claim) (*pb.PayloadInfo, error) {
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	for {
 		message, err := readMessage(conn, pb.BulkMessage_KIND_CHUNK, pb.BulkMessage_KIND_END)
 		if err != nil || message.Kind == pb.BulkMessage_KIND_END {
-			return message.GetManifest(), err
+			return message.GetPayloadInfo(), err
 		}
 		if err := s.storeChunk(ctx, conn, message, owner, nil, false); err != nil {
 			return nil, err

@@ -43,8 +43,8 @@ type Staged struct {
 	fanout  *fanout
 }
 
-// Manifest returns the payload's manifest, which must not be modified.
-func (s *Staged) Manifest() *pb.Manifest { return s.payload.Manifest() }
+// PayloadInfo returns the size and the checksums, which must not be modified.
+func (s *Staged) PayloadInfo() *pb.PayloadInfo { return s.payload.PayloadInfo() }
 
 // ListSyncedStores returns the followers that have synced the payload so far.
 func (s *Staged) ListSyncedStores() []uint64 { return s.fanout.listSyncedStores() }
@@ -181,15 +181,15 @@ func (s *Service) writeUpload(owner *claim, request StageRequest, admission *adm
 		request.OnAdmitted()
 	}
 	source := &sourceReader{service: s, source: request.Source, sizeBytes: request.SizeBytes, admission: admission, cancel: owner.cancel}
-	manifest, err := s.copyChunks(ctx, source, owner, fanout)
+	payloadInfo, err := s.copyChunks(ctx, source, owner, fanout)
 	s.slowUploads.remove(source)
 	if err != nil {
 		return nil, err
 	}
-	manifest.UploadId = slices.Clone(request.UploadID)
-	fanout.endChunks(manifest)
+	payloadInfo.UploadId = slices.Clone(request.UploadID)
+	fanout.endChunks(payloadInfo)
 	admission.release() // The next upload transfers its chunks during this one's sync.
-	payload, err := owner.finishFile(ctx, manifest)
+	payload, err := owner.finishFile(ctx, payloadInfo)
 	if err != nil {
 		return nil, err
 	}
@@ -197,23 +197,23 @@ func (s *Service) writeUpload(owner *claim, request StageRequest, admission *adm
 }
 
 // copyChunks hands each chunk to the disk and to the followers, which share its buffer and run in parallel.
-func (s *Service) copyChunks(ctx context.Context, source *sourceReader, owner *claim, fanout *fanout) (*pb.Manifest, error) {
-	manifest, hasher := &pb.Manifest{}, xxh3.New()
+func (s *Service) copyChunks(ctx context.Context, source *sourceReader, owner *claim, fanout *fanout) (*pb.PayloadInfo, error) {
+	payloadInfo, hasher := &pb.PayloadInfo{}, xxh3.New()
 	for {
 		chunk, err := source.readChunk(ctx)
 		if err != nil {
 			return nil, err
 		}
 		if chunk == nil {
-			manifest.Digest = api.SumDigest(hasher)
-			return manifest, nil
+			payloadInfo.Digest = api.SumDigest(hasher)
+			return payloadInfo, nil
 		}
 		if err = s.writeChunk(ctx, owner, chunk, nil); err == nil {
 			err = fanout.pushChunk(ctx, chunk)
 		}
 		_, _ = hasher.Write(chunk.Bytes()) // It never fails.
-		manifest.SizeBytes += uint64(len(chunk.Bytes()))
-		manifest.ChunkChecksums = append(manifest.ChunkChecksums, chunk.Checksum())
+		payloadInfo.SizeBytes += uint64(len(chunk.Bytes()))
+		payloadInfo.ChunkChecksums = append(payloadInfo.ChunkChecksums, chunk.Checksum())
 		chunk.Release()
 		if err != nil {
 			return nil, err

@@ -25,7 +25,7 @@ func TestStageCopiesEverySizeToAllReplicas(t *testing.T) {
 				staged := c.nodes[1].mustStage(t, request)
 				require.Equal(t, []uint64{2, 3, 4, 5}, staged.ListSyncedStores())
 				for _, n := range c.nodes[1:] {
-					n.requirePayload(t, staged.Manifest(), data)
+					n.requirePayload(t, staged.PayloadInfo(), data)
 				}
 				staged.Abort()
 			}
@@ -41,7 +41,7 @@ func TestPayloadIsPinnedUntilReleaseAndThenExpires(t *testing.T) {
 		advanceTime(2 * time.Minute)
 		staged.Release()
 		advanceTime(2 * time.Second)
-		c.nodes[3].requirePayload(t, staged.Manifest(), data)
+		c.nodes[3].requirePayload(t, staged.PayloadInfo(), data)
 		advanceTime(afterGracePeriod)
 		c.requireNothingLeft(t)
 	})
@@ -98,7 +98,7 @@ func TestRetryOfAnAbortedOrHangingAttemptSucceeds(t *testing.T) {
 				require.Error(t, (<-first.result).err)
 				require.NoError(t, first.client.Close())
 				require.Equal(t, []uint64{2, 3}, staged.ListSyncedStores())
-				c.nodes[2].requirePayload(t, staged.Manifest(), data)
+				c.nodes[2].requirePayload(t, staged.PayloadInfo(), data)
 				staged.Abort()
 				c.requireNothingLeft(t)
 			})
@@ -111,7 +111,7 @@ func TestStagedPayloadSurvivesALeaderChange(t *testing.T) {
 		data := generateData(1, 5*mib)
 		request := c.buildRequest(1, 1, data)
 		request.Followers, request.Voters = []uint64{2, 3, 4}, []uint64{2, 3, 4}
-		manifest := c.nodes[1].mustStage(t, request).Manifest()
+		payloadInfo := c.nodes[1].mustStage(t, request).PayloadInfo()
 		c.nodes[1].stop()
 		advanceTime(3 * time.Second)
 
@@ -122,7 +122,7 @@ func TestStagedPayloadSurvivesALeaderChange(t *testing.T) {
 		require.EqualValues(t, len(data), c.nodes[3].writeRate.totalBytes.Load(), "a follower that has the payload receives nothing")
 		advanceTime(afterGracePeriod)
 		for _, n := range c.nodes[2:] {
-			n.requirePayload(t, manifest, data)
+			n.requirePayload(t, payloadInfo, data)
 		}
 
 		request.UploadID = make([]byte, api.UploadIDBytes)
@@ -140,7 +140,7 @@ func TestFollowerWithOtherBytesForTheUploadIDDoesNotCount(t *testing.T) {
 		requireRefusal(t, err, api.Code_CODE_UNAVAILABLE, "holds other bytes")
 
 		advanceTime(time.Second)
-		c.nodes[2].requirePayload(t, c.nodes[1].mustStage(t, c.buildRequest(1, 1, data)).Manifest(), data)
+		c.nodes[2].requirePayload(t, c.nodes[1].mustStage(t, c.buildRequest(1, 1, data)).PayloadInfo(), data)
 	})
 }
 

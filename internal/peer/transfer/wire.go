@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// maxMessageBytes holds the manifest of a payload of almost 512 GiB.
+	// maxMessageBytes holds the payload info of a payload of almost 512 GiB.
 	maxMessageBytes = 4 << 20
 	// peerTimeout limits the wait for a live peer that shows no progress.
 	peerTimeout = 10 * time.Second
@@ -58,17 +58,17 @@ func readMessage(reader io.Reader, expected ...pb.BulkMessage_Kind) (*pb.BulkMes
 func validateMessage(message *pb.BulkMessage) error {
 	switch message.Kind {
 	case pb.BulkMessage_KIND_OFFER:
-		if message.Manifest != nil {
-			return validateManifest(message.Manifest)
+		if message.PayloadInfo != nil {
+			return validatePayloadInfo(message.PayloadInfo)
 		}
 		return validateUpload(message.UploadId, message.SizeBytes)
 	case pb.BulkMessage_KIND_FETCH:
-		if chunkCount := len(message.Manifest.GetChunkChecksums()); message.FirstChunk > uint64(chunkCount) {
+		if chunkCount := len(message.PayloadInfo.GetChunkChecksums()); message.FirstChunk > uint64(chunkCount) {
 			return fmt.Errorf("first_chunk is %d, expected at most %d", message.FirstChunk, chunkCount)
 		}
-		return validateManifest(message.Manifest)
+		return validatePayloadInfo(message.PayloadInfo)
 	case pb.BulkMessage_KIND_END, pb.BulkMessage_KIND_SYNCED:
-		return validateManifest(message.Manifest)
+		return validatePayloadInfo(message.PayloadInfo)
 	case pb.BulkMessage_KIND_SNAPSHOT:
 		if message.SnapshotRequest == nil {
 			return errors.New("snapshot_request is missing")
@@ -99,12 +99,12 @@ func validateUpload(uploadID []byte, sizeBytes int64) error {
 	return nil
 }
 
-func validateManifest(manifest *pb.Manifest) error {
-	sizeBytes, chunkCount := manifest.GetSizeBytes(), len(manifest.GetChunkChecksums())
+func validatePayloadInfo(payloadInfo *pb.PayloadInfo) error {
+	sizeBytes, chunkCount := payloadInfo.GetSizeBytes(), len(payloadInfo.GetChunkChecksums())
 	if sizeBytes > math.MaxInt64/2 || chunkCount != sidestore.CountChunks(int64(sizeBytes)) {
-		return fmt.Errorf("manifest has %d chunk checksums for %d bytes", chunkCount, sizeBytes)
+		return fmt.Errorf("payload info has %d chunk checksums for %d bytes", chunkCount, sizeBytes)
 	}
-	return validateUpload(manifest.GetUploadId(), int64(sizeBytes))
+	return validateUpload(payloadInfo.GetUploadId(), int64(sizeBytes))
 }
 
 // sendError ends a stream. It reads until the peer closes the connection, because
@@ -126,7 +126,7 @@ func sendChunk(conn net.Conn, chunk *sidestore.Chunk) error {
 	return nil
 }
 
-// sendPayload sends the chunks from firstIndex, each checked against the manifest before it leaves the node.
+// sendPayload sends the chunks from firstIndex, each checked against the payload info before it leaves the node.
 // It makes the pin of payload revocable, so that a slow peer cannot keep a truncated file. The caller must not share that pin.
 func (s *Service) sendPayload(ctx context.Context, store uint64, conn net.Conn, payload *sidestore.Payload, firstIndex int, class scheduler.Class) error {
 	transport.SetClass(conn, class)
@@ -140,7 +140,7 @@ func (s *Service) sendPayload(ctx context.Context, store uint64, conn net.Conn, 
 		class = scheduler.ClassRead // A resend must have priority over the imports on the disk.
 	}
 	payload.MarkRevocable()
-	return payload.ReadChunks(ctx, pool, firstIndex, len(payload.Manifest().ChunkChecksums), class,
+	return payload.ReadChunks(ctx, pool, firstIndex, len(payload.PayloadInfo().ChunkChecksums), class,
 		func(_ int, chunk *sidestore.Chunk) error { return sendChunk(&progressConn{Conn: conn}, chunk) })
 }
 
@@ -150,13 +150,13 @@ type localError struct{ error }
 func (e localError) Unwrap() error { return e.error }
 
 // storeChunk receives the chunk that header announces, and queues it for the disk.
-// If manifest is not nil, the chunk must match it. Without extendsDeadline, all of it must arrive within peerTimeout.
-func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.BulkMessage, owner *claim, manifest *pb.Manifest, extendsDeadline bool) (err error) {
+// If payloadInfo is not nil, the chunk must match it. Without extendsDeadline, all of it must arrive within peerTimeout.
+func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.BulkMessage, owner *claim, payloadInfo *pb.PayloadInfo, extendsDeadline bool) (err error) {
 	bufferCtx, cancel := context.WithTimeout(ctx, diskTimeout)
 	defer cancel()
 	owner.isReceiving.Store(true)
 	defer owner.isReceiving.Store(false)
-	permit, err := s.acquireChunkPermit(bufferCtx, owner, header.SizeBytes, manifest)
+	permit, err := s.acquireChunkPermit(bufferCtx, owner, header.SizeBytes, payloadInfo)
 	if err != nil {
 		return localError{err}
 	}
@@ -174,8 +174,8 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 		return err
 	}
 	defer chunk.Release()
-	if index := int(owner.chunkCount.Load()); manifest != nil &&
-		(chunk.Checksum() != manifest.ChunkChecksums[index] || len(chunk.Bytes()) != sidestore.GetChunkLength(int64(manifest.SizeBytes), index)) {
+	if index := int(owner.chunkCount.Load()); payloadInfo != nil &&
+		(chunk.Checksum() != payloadInfo.ChunkChecksums[index] || len(chunk.Bytes()) != sidestore.GetChunkLength(int64(payloadInfo.SizeBytes), index)) {
 		return fmt.Errorf("chunk %d: %w", index, sidestore.ErrMismatch)
 	}
 	owner.reservation.stopExpiration()

@@ -241,8 +241,8 @@ func computePreviousPosition(entry *logstore.Entry) logstore.Position {
 	for _, batch := range entry.Body.Batches {
 		previous.InlineBytes -= batch.InlineBytes
 	}
-	if manifest := entry.Body.Payload; manifest != nil {
-		previous.SideBytes, previous.SideFileCount = entry.SideBytes-manifest.SizeBytes, entry.SideFileCount-1
+	if payloadInfo := entry.Body.Payload; payloadInfo != nil {
+		previous.SideBytes, previous.SideFileCount = entry.SideBytes-payloadInfo.SizeBytes, entry.SideFileCount-1
 	}
 	return previous
 }

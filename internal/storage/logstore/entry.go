@@ -108,8 +108,8 @@ func newEntry(previous Position, raftEntry RaftEntry) (*Entry, error) {
 		entry.InlineBytes += batch.InlineBytes
 	}
 	entry.NextOffset = max(entry.NextOffset, entry.Body.Command.GetTruncate().GetBeforeOffset())
-	if manifest := entry.Body.Payload; manifest != nil {
-		entry.SideBytes += manifest.SizeBytes
+	if payloadInfo := entry.Body.Payload; payloadInfo != nil {
+		entry.SideBytes += payloadInfo.SizeBytes
 		entry.SideFileCount++
 	}
 	return entry, nil
@@ -123,8 +123,8 @@ func (e *Entry) derivePrevious() (previous Position, isKnown bool) {
 		previous.NextOffset -= uint64(batch.RecordCount)
 		previous.InlineBytes -= batch.InlineBytes
 	}
-	if manifest := e.Body.Payload; manifest != nil {
-		previous.SideBytes -= manifest.SizeBytes
+	if payloadInfo := e.Body.Payload; payloadInfo != nil {
+		previous.SideBytes -= payloadInfo.SizeBytes
 		previous.SideFileCount--
 	}
 	truncation := e.Body.Command.GetTruncate()

@@ -148,7 +148,7 @@ func TestStagingCleanupCannotRemoveAnAppendedPayload(t *testing.T) {
 func TestAppendRefusesAPayloadThatWasCleanedUp(t *testing.T) {
 	n := startNodeWithImports(t)
 	payload := n.pinPayload(2, "@d")
-	data, err := (&pb.Entry{Payload: payload.Manifest(), Batches: []*pb.Batch{makeBatch([]int{0}, "")}}).MarshalVT()
+	data, err := (&pb.Entry{Payload: payload.PayloadInfo(), Batches: []*pb.Batch{makeBatch([]int{0}, "")}}).MarshalVT()
 	require.NoError(t, err)
 	payload.Discard()
 	require.ErrorContains(t, n.logs[2].Append([]RaftEntry{{Index: 7, Term: 2, Data: data}}), "I4")
@@ -158,9 +158,9 @@ func TestAppendRefusesAPayloadThatWasCleanedUp(t *testing.T) {
 func TestHeldPayloadSurvivesItsCleanup(t *testing.T) {
 	n := startNodeWithImports(t)
 	payload, log := n.pinPayload(2, "@d"), n.logs[2]
-	data, err := (&pb.Entry{Payload: payload.Manifest(), Batches: []*pb.Batch{makeBatch([]int{0}, "")}}).MarshalVT()
+	data, err := (&pb.Entry{Payload: payload.PayloadInfo(), Batches: []*pb.Batch{makeBatch([]int{0}, "")}}).MarshalVT()
 	require.NoError(t, err)
-	require.True(t, log.HoldPayload(payload.Manifest()))
+	require.True(t, log.HoldPayload(payload.PayloadInfo()))
 	payload.Discard()
 	require.NoError(t, log.Append([]RaftEntry{{Index: 7, Term: 2, Data: data}}))
 	log.ReleasePayloads()

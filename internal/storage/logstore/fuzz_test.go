@@ -10,7 +10,7 @@ import (
 )
 
 func FuzzDecodeEntry(f *testing.F) {
-	data, err := (&pb.Entry{Payload: &pb.Manifest{SizeBytes: 9}, Batches: []*pb.Batch{makeBatch([]int{8, 0, 3}, "x")}}).MarshalVT()
+	data, err := (&pb.Entry{Payload: &pb.PayloadInfo{SizeBytes: 9}, Batches: []*pb.Batch{makeBatch([]int{8, 0, 3}, "x")}}).MarshalVT()
 	require.NoError(f, err)
 	entry, err := newEntry(Position{NextOffset: 300}, RaftEntry{Index: 2, Term: 3, Data: data})
 	require.NoError(f, err)

@@ -15,7 +15,7 @@ const (
 	prefixKey          = 'k' // group ID, 16-byte key hash -> pb.KeyRecord
 	prefixStagedKeys   = 'p' // group ID -> the sequence through which a snapshot's keys are stored
 	prefixKeyIndex     = 'q' // group ID, sequence -> pb.KeyRecord
-	prefixReference    = 'r' // group ID, index -> term, pb.Manifest
+	prefixReference    = 'r' // group ID, index -> term, pb.PayloadInfo
 	prefixState        = 's' // group ID -> pb.LogState
 	prefixTombstone    = 't' // group ID -> the highest removed replica ID
 	prefixValue        = 'v' // name -> a value of the node

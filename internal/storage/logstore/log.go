@@ -143,8 +143,8 @@ func (l *Log) appendEntry(raftEntry RaftEntry) error {
 	}
 	entry.commit = min(l.state.Commit, entry.Index)
 	write := l.getWrite()
-	if manifest := entry.Body.Payload; manifest != nil {
-		if err := l.addReference(entry, manifest); err != nil {
+	if payloadInfo := entry.Body.Payload; payloadInfo != nil {
+		if err := l.addReference(entry, payloadInfo); err != nil {
 			return err
 		}
 	}
@@ -165,13 +165,13 @@ func (l *Log) appendEntry(raftEntry RaftEntry) error {
 	return nil
 }
 
-func (l *Log) addReference(entry *Entry, manifest *pb.Manifest) error {
+func (l *Log) addReference(entry *Entry, payloadInfo *pb.PayloadInfo) error {
 	name := sidestore.FileName{GroupID: l.groupID, Index: entry.Index, Term: entry.Term}
-	value, err := manifest.MarshalVT()
+	value, err := payloadInfo.MarshalVT()
 	if err != nil {
 		return err
 	}
-	payload := l.pinPayload(manifest)
+	payload := l.pinPayload(payloadInfo)
 	if payload == nil {
 		return fmt.Errorf("I4: the payload of %s is not synced on this node", name)
 	}
@@ -187,8 +187,8 @@ func (l *Log) GetSpaceAccount() *disk.Account { return l.store.config.Files.GetA
 
 // HoldPayload reports whether the payload is synced on this node, and if so
 // keeps it until ReleasePayloads, so that an Append in between cannot fail (I4).
-func (l *Log) HoldPayload(manifest *pb.Manifest) bool {
-	payload := l.store.config.Files.Acquire(l.groupID, manifest)
+func (l *Log) HoldPayload(payloadInfo *pb.PayloadInfo) bool {
+	payload := l.store.config.Files.Acquire(l.groupID, payloadInfo)
 	if payload != nil {
 		l.held = append(l.held, payload)
 	}
@@ -196,8 +196,8 @@ func (l *Log) HoldPayload(manifest *pb.Manifest) bool {
 }
 
 // DiscardPayload removes a staged payload that no entry will reference, without its grace period.
-func (l *Log) DiscardPayload(manifest *pb.Manifest) {
-	if payload := l.store.config.Files.Acquire(l.groupID, manifest); payload != nil {
+func (l *Log) DiscardPayload(payloadInfo *pb.PayloadInfo) {
+	if payload := l.store.config.Files.Acquire(l.groupID, payloadInfo); payload != nil {
 		payload.Discard()
 	}
 }
@@ -210,13 +210,13 @@ func (l *Log) ReleasePayloads() {
 	l.held = nil
 }
 
-func (l *Log) pinPayload(manifest *pb.Manifest) *sidestore.Payload {
+func (l *Log) pinPayload(payloadInfo *pb.PayloadInfo) *sidestore.Payload {
 	for _, payload := range l.held {
-		if payload.Manifest().EqualVT(manifest) {
+		if payload.PayloadInfo().EqualVT(payloadInfo) {
 			return payload.Pin()
 		}
 	}
-	return l.store.config.Files.Acquire(l.groupID, manifest)
+	return l.store.config.Files.Acquire(l.groupID, payloadInfo)
 }
 
 // dropSuffix drops the entries from index first on, as a leader overwrite requires.

@@ -164,7 +164,7 @@ func (n *testNode) stagePayload(groupID uint64, label string) (*sidestore.Payloa
 		require.NoError(n.t, writer.WriteChunk(chunk, nil))
 		chunk.Release()
 	}
-	return writer.Finish(sidestore.ComputeManifest(makeUploadID(label), data))
+	return writer.Finish(sidestore.ComputePayloadInfo(makeUploadID(label), data))
 }
 
 // queueWrite records that write takes its group to the model's current state.
@@ -260,7 +260,7 @@ func readFile(fs vfs.FS, path string) ([]byte, error) {
 func newFileChecker(fs vfs.FS) FileChecker {
 	return func(reference sidestore.Reference) (uint64, error) {
 		data, err := readFile(fs, sideDirectory+"/"+reference.Name.String())
-		if err == nil && !bytes.Equal(data, makePayload(strings.TrimSpace(string(reference.Manifest.UploadId)))) {
+		if err == nil && !bytes.Equal(data, makePayload(strings.TrimSpace(string(reference.PayloadInfo.UploadId)))) {
 			err = fmt.Errorf("its %d bytes differ from the payload", len(data))
 		}
 		return uint64(len(data)), err

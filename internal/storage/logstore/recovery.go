@@ -71,7 +71,7 @@ func assignReferences(replicas []StoredReplica, references []sidestore.Reference
 		log, sideBytes := replica.Log, uint64(0)
 		for len(references) > 0 && references[0].Name.GroupID == log.groupID {
 			log.files = append(log.files, references[0].Name)
-			sideBytes, references = sideBytes+references[0].Manifest.SizeBytes, references[1:]
+			sideBytes, references = sideBytes+references[0].PayloadInfo.SizeBytes, references[1:]
 		}
 		if log.lacksLastTotals {
 			log.last.SideBytes, log.last.SideFileCount = log.base.SideBytes+sideBytes, log.base.SideFileCount+uint64(len(log.files))
@@ -201,13 +201,13 @@ func (s *Store) ListReferences() ([]sidestore.Reference, error) {
 
 func loadReferences(reader pebble.Reader, bounds *pebble.IterOptions) (references []sidestore.Reference, err error) {
 	err = scan(reader, bounds, func(key, value []byte) error {
-		manifest := &pb.Manifest{}
-		if len(value) < 8 || manifest.UnmarshalVT(value[8:]) != nil ||
-			len(key) != entryKeyBytes || len(manifest.ChunkChecksums) != sidestore.CountChunks(int64(manifest.SizeBytes)) {
+		payloadInfo := &pb.PayloadInfo{}
+		if len(value) < 8 || payloadInfo.UnmarshalVT(value[8:]) != nil ||
+			len(key) != entryKeyBytes || len(payloadInfo.ChunkChecksums) != sidestore.CountChunks(int64(payloadInfo.SizeBytes)) {
 			return fmt.Errorf("%w: malformed reference at key %x", ErrDamaged, key)
 		}
 		name := sidestore.FileName{GroupID: getKeyPart(key, 0), Index: getKeyPart(key, 1), Term: binary.BigEndian.Uint64(value)}
-		references = append(references, sidestore.Reference{Name: name, Manifest: manifest})
+		references = append(references, sidestore.Reference{Name: name, PayloadInfo: payloadInfo})
 		return nil
 	})
 	return references, err

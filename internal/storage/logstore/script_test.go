@@ -184,7 +184,7 @@ func (n *testNode) appendEntries(log *Log, model *modelLog, c command) {
 		case text[0] == '@':
 			payload := n.pinPayload(c.groupID, text)
 			defer payload.Unpin()
-			entry.label, entry.recordSizes, body.Payload = text[1:], []int{0}, payload.Manifest()
+			entry.label, entry.recordSizes, body.Payload = text[1:], []int{0}, payload.PayloadInfo()
 		case text != "-":
 			for size := range strings.SplitSeq(text, ",") {
 				entry.recordSizes = append(entry.recordSizes, int(n.parseNumber(size)))

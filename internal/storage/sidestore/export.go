@@ -20,10 +20,10 @@ func (p *Payload) Export(ctx context.Context, directory *os.File, name string) e
 	var sharingErr, linkErr error
 	err := p.useName(func(source string) error {
 		_, sharingErr = disk.GetUnsharedSize(s.fs, s.getPath(source))
-		return s.checkFileSize(source, p.Manifest())
+		return s.checkFileSize(source, p.PayloadInfo())
 	})
 	if err == nil && sharingErr != nil { // An earlier consumer may have altered the file.
-		err = p.ReadChunks(ctx, s.verifyPool, 0, len(p.Manifest().ChunkChecksums), scheduler.ClassRead, func(int, *Chunk) error { return nil })
+		err = p.ReadChunks(ctx, s.verifyPool, 0, len(p.PayloadInfo().ChunkChecksums), scheduler.ClassRead, func(int, *Chunk) error { return nil })
 	}
 	if err != nil {
 		return err

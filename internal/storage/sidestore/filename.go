@@ -48,6 +48,6 @@ func ParseFileName(text string) (FileName, bool) {
 
 // Reference is the main store's record of one side file.
 type Reference struct {
-	Name     FileName
-	Manifest *pb.Manifest
+	Name        FileName
+	PayloadInfo *pb.PayloadInfo
 }

@@ -89,12 +89,12 @@ func stageData(store *Store, uploadID string, data []byte) (*Payload, error) {
 	if err := writeData(writer, data); err != nil {
 		return nil, err
 	}
-	return writer.Finish(ComputeManifest([]byte(uploadID), data))
+	return writer.Finish(ComputePayloadInfo([]byte(uploadID), data))
 }
 
 func readPayload(payload *Payload) ([]byte, error) {
 	data := []byte{}
-	chunkCount := len(payload.Manifest().ChunkChecksums)
+	chunkCount := len(payload.PayloadInfo().ChunkChecksums)
 	err := payload.ReadChunks(context.Background(), NewChunkPool(2*ChunkBytes), 0, chunkCount, scheduler.ClassRead, func(_ int, chunk *Chunk) error {
 		data = append(data, chunk.Bytes()...)
 		return nil
@@ -134,12 +134,12 @@ func (f *fixture) linkPayload(payload *Payload, name FileName) {
 }
 
 // importPayload leaves one reference and no pin.
-func (f *fixture) importPayload(name FileName, data []byte) *pb.Manifest {
+func (f *fixture) importPayload(name FileName, data []byte) *pb.PayloadInfo {
 	f.t.Helper()
 	payload := f.stagePayload(name.String(), data)
 	defer payload.Unpin()
 	f.linkPayload(payload, name)
-	return payload.Manifest()
+	return payload.PayloadInfo()
 }
 
 func (f *fixture) listFiles() []string {
@@ -176,9 +176,9 @@ func (f *fixture) writeFile(name string, offset int64, data []byte) {
 	require.NoError(f.t, file.Close())
 }
 
-func (f *fixture) stageCopy(manifest *pb.Manifest, data []byte) (*Payload, error) {
+func (f *fixture) stageCopy(payloadInfo *pb.PayloadInfo, data []byte) (*Payload, error) {
 	writer, err := f.Stage(StageRequest{
-		GroupID: testGroupID, UploadID: manifest.UploadId, SizeBytes: int64(len(data)), Class: scheduler.ClassCatchUp,
+		GroupID: testGroupID, UploadID: payloadInfo.UploadId, SizeBytes: int64(len(data)), Class: scheduler.ClassCatchUp,
 	})
 	if err != nil {
 		return nil, err
@@ -186,5 +186,5 @@ func (f *fixture) stageCopy(manifest *pb.Manifest, data []byte) (*Payload, error
 	if err := writeData(writer, data); err != nil {
 		return nil, err
 	}
-	return writer.Finish(manifest)
+	return writer.Finish(payloadInfo)
 }

@@ -80,7 +80,7 @@ func (s *Store) linkAndSync(links []Link) (files []DurableFile, damaged []Refere
 	for _, link := range links {
 		// The damage was found after Acquire, when this reference did not exist.
 		if s.isDamagedLocked(link.Payload.state) {
-			damaged = append(damaged, Reference{link.Name, link.Payload.Manifest()})
+			damaged = append(damaged, Reference{link.Name, link.Payload.PayloadInfo()})
 		}
 	}
 	return files, damaged, nil
@@ -109,7 +109,7 @@ func (s *Store) addReferenceLocked(state *payloadState, name FileName) error {
 			existing.referenceCount++
 			return nil
 		case existing.referenceCount > 0:
-			return fmt.Errorf("the name is still referenced with another payload (upload ID %x)", existing.state.manifest.UploadId)
+			return fmt.Errorf("the name is still referenced with another payload (upload ID %x)", existing.state.payloadInfo.UploadId)
 		default:
 			err = s.evictLinkLocked(existing)
 		}

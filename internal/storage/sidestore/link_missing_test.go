@@ -24,10 +24,10 @@ func TestLinkReportsAMissingFileUntilItsRepair(t *testing.T) {
 				f.linkPayload(payload, formerName)
 			}
 			file := f.linkMissingFile(t, payload, name)
-			require.Equal(t, Reference{name, payload.Manifest()}, <-f.damages)
+			require.Equal(t, Reference{name, payload.PayloadInfo()}, <-f.damages)
 			require.Len(t, f.ListDamaged(), len(formerNames)+1)
 
-			repaired, err := f.stageCopy(payload.Manifest(), data)
+			repaired, err := f.stageCopy(payload.PayloadInfo(), data)
 			require.NoError(t, err)
 			require.False(t, f.IsMissing(file))
 			names := append([]FileName{name}, formerNames...)

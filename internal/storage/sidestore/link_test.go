@@ -124,7 +124,7 @@ func TestFailedDirectorySyncIsFatal(t *testing.T) {
 			require.ErrorIs(t, err, syscall.EIO)
 		}
 		require.Len(t, f.fatals, 1)
-		require.Nil(t, f.Acquire(testGroupID, payload.Manifest()))
+		require.Nil(t, f.Acquire(testGroupID, payload.PayloadInfo()))
 		_, err := stageData(f.Store, "other", nil)
 		require.ErrorIs(t, err, syscall.EIO)
 	})
@@ -134,16 +134,16 @@ func TestStagedPayloadExpiresUnlessAcquired(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		data := generateData(1, 10)
 		payload := f.stagePayload("upload", data)
-		manifest := payload.Manifest()
+		payloadInfo := payload.PayloadInfo()
 		payload.Unpin()
 		advanceTime(stagedGracePeriod - time.Nanosecond)
-		payload = f.Acquire(testGroupID, manifest)
+		payload = f.Acquire(testGroupID, payloadInfo)
 		advanceTime(time.Hour)
 		requirePayloadData(t, data, payload)
 
 		payload.Unpin()
 		advanceTime(stagedGracePeriod)
-		require.Nil(t, f.Acquire(testGroupID, manifest))
+		require.Nil(t, f.Acquire(testGroupID, payloadInfo))
 		f.requireEmpty()
 
 		f.stagePayload("discarded", data).Discard()
@@ -151,16 +151,16 @@ func TestStagedPayloadExpiresUnlessAcquired(t *testing.T) {
 	})
 }
 
-func TestAcquireComparesTheWholeManifest(t *testing.T) {
+func TestAcquireComparesTheWholePayloadInfo(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		oldData, newData := generateData(1, 10), generateData(2, 10)
-		oldManifest := f.stagePayload("upload", oldData).Manifest()
+		oldPayloadInfo := f.stagePayload("upload", oldData).PayloadInfo()
 		f.stagePayload("upload", newData)
-		requirePayloadData(t, oldData, f.Acquire(testGroupID, oldManifest))
+		requirePayloadData(t, oldData, f.Acquire(testGroupID, oldPayloadInfo))
 		requirePayloadData(t, newData, f.AcquireUpload(testGroupID, []byte("upload")))
 
-		require.Nil(t, f.Acquire(testGroupID+1, oldManifest))
-		changed := oldManifest.CloneVT()
+		require.Nil(t, f.Acquire(testGroupID+1, oldPayloadInfo))
+		changed := oldPayloadInfo.CloneVT()
 		changed.ChunkChecksums[0]++
 		require.Nil(t, f.Acquire(testGroupID, changed))
 	})

@@ -22,8 +22,8 @@ type uploadKey struct {
 // payloadState is the only owner of a synced payload and of all its names.
 // Store.mu guards the mutable fields.
 type payloadState struct {
-	key      uploadKey
-	manifest *pb.Manifest
+	key         uploadKey
+	payloadInfo *pb.PayloadInfo
 
 	// A payload has either a staged name or at least one link.
 	stagedName string
@@ -69,7 +69,7 @@ func (p *payloadState) listNames() []string {
 }
 
 func (p *payloadState) getChargedBytes() int64 {
-	return disk.RoundUpToBlock(int64(p.manifest.SizeBytes))
+	return disk.RoundUpToBlock(int64(p.payloadInfo.SizeBytes))
 }
 
 func (p *payloadState) stopGraceTimer() {
@@ -87,12 +87,12 @@ type Payload struct {
 	unpinned, isRevocable bool
 }
 
-// Acquire pins the payload of manifest. It returns nil unless that payload is
+// Acquire pins the payload of payloadInfo. It returns nil unless that payload is
 // synced on this node and not known to be damaged (I4). It does no I/O.
-func (s *Store) Acquire(groupID uint64, manifest *pb.Manifest) *Payload {
+func (s *Store) Acquire(groupID uint64, payloadInfo *pb.PayloadInfo) *Payload {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.pinIfUsableLocked(s.findPayloadLocked(groupID, manifest))
+	return s.pinIfUsableLocked(s.findPayloadLocked(groupID, payloadInfo))
 }
 
 // AcquireUpload is Acquire for the latest payload with uploadID.
@@ -106,8 +106,8 @@ func (s *Store) AcquireUpload(groupID uint64, uploadID []byte) *Payload {
 	return s.pinIfUsableLocked(states[len(states)-1])
 }
 
-// Manifest returns the payload's manifest, which must not be modified.
-func (p *Payload) Manifest() *pb.Manifest { return p.state.manifest }
+// PayloadInfo returns the size and the checksums, which must not be modified.
+func (p *Payload) PayloadInfo() *pb.PayloadInfo { return p.state.payloadInfo }
 
 // Pin returns a second, independent pin. p must still be pinned.
 func (p *Payload) Pin() *Payload {
@@ -142,23 +142,23 @@ func (p *Payload) assertPinnedLocked() {
 	}
 }
 
-func (s *Store) findPayloadLocked(groupID uint64, manifest *pb.Manifest) *payloadState {
-	for _, state := range s.payloads[uploadKey{groupID, string(manifest.GetUploadId())}] {
-		if equalManifests(state.manifest, manifest) {
+func (s *Store) findPayloadLocked(groupID uint64, payloadInfo *pb.PayloadInfo) *payloadState {
+	for _, state := range s.payloads[uploadKey{groupID, string(payloadInfo.GetUploadId())}] {
+		if equalPayloadInfos(state.payloadInfo, payloadInfo) {
 			return state
 		}
 	}
 	return nil
 }
 
-// equalManifests ignores the upload ID, which is part of the lookup key.
-func equalManifests(a, b *pb.Manifest) bool {
+// equalPayloadInfos ignores the upload ID, which is part of the lookup key.
+func equalPayloadInfos(a, b *pb.PayloadInfo) bool {
 	return a.GetSizeBytes() == b.GetSizeBytes() && slices.Equal(a.GetDigest(), b.GetDigest()) &&
 		slices.Equal(a.GetChunkChecksums(), b.GetChunkChecksums())
 }
 
-func (s *Store) addPayloadLocked(groupID uint64, manifest *pb.Manifest) *payloadState {
-	state := &payloadState{key: uploadKey{groupID, string(manifest.UploadId)}, manifest: manifest}
+func (s *Store) addPayloadLocked(groupID uint64, payloadInfo *pb.PayloadInfo) *payloadState {
+	state := &payloadState{key: uploadKey{groupID, string(payloadInfo.UploadId)}, payloadInfo: payloadInfo}
 	s.payloads[state.key] = append(s.payloads[state.key], state)
 	return state
 }

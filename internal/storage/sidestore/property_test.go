@@ -27,8 +27,8 @@ var seedCount = flag.Uint("seed-count", 20, "number of seeds for the ownership p
 // clients collide: unlinks race with links, expiry with Acquire, repair with reads.
 type ownershipModel struct {
 	*fixture
-	contents  [][]byte
-	manifests []*pb.Manifest
+	contents     [][]byte
+	payloadInfos []*pb.PayloadInfo
 
 	// mu is never held across I/O of the store under test.
 	mu sync.Mutex
@@ -46,7 +46,7 @@ func newOwnershipModel(f *fixture) *ownershipModel {
 		m.contents = append(m.contents, generateData(byte(i), 5000+i))
 		// Two contents share each upload ID.
 		payload := f.stagePayload(fmt.Sprint(i/2), m.contents[i])
-		m.manifests = append(m.manifests, payload.Manifest())
+		m.payloadInfos = append(m.payloadInfos, payload.PayloadInfo())
 		payload.Discard()
 	}
 	return m
@@ -89,10 +89,10 @@ func (m *ownershipModel) runClient(term uint64, random *rand.Rand) error {
 }
 
 func (m *ownershipModel) obtainPayload(content int) (*Payload, error) {
-	if payload := m.Acquire(testGroupID, m.manifests[content]); payload != nil {
+	if payload := m.Acquire(testGroupID, m.payloadInfos[content]); payload != nil {
 		return payload, nil
 	}
-	payload, err := m.stageCopy(m.manifests[content], m.contents[content])
+	payload, err := m.stageCopy(m.payloadInfos[content], m.contents[content])
 	if errors.Is(err, ErrInProgress) {
 		return nil, nil
 	}
@@ -161,7 +161,7 @@ func (m *ownershipModel) checkRecovery(seed uint64) {
 	var references []Reference
 	expectedNames := []string{}
 	for _, name := range slices.SortedFunc(maps.Keys(m.references), FileName.Compare) {
-		references = append(references, Reference{name, m.manifests[m.references[name][0]]})
+		references = append(references, Reference{name, m.payloadInfos[m.references[name][0]]})
 		expectedNames = append(expectedNames, name.String())
 	}
 	report, err := recovered.Recover(references)

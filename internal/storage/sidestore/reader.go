@@ -21,14 +21,14 @@ const ReadAheadChunkCount = 3
 var errUnpinned = errors.New("the payload is not pinned")
 
 // ReadChunks emits the chunks [firstIndex, endIndex), in order and with read-ahead,
-// sealed and checked against the manifest. A missing, short or corrupt file is marked
+// sealed and checked against the payload info. A missing, short or corrupt file is marked
 // damaged, and the error is ErrDamaged. A chunk is valid during emit, unless emit
 // retains it. No scheduler permit waits for emit. It is safe for concurrent use.
 func (p *Payload) ReadChunks(ctx context.Context, pool *ChunkPool, firstIndex, endIndex int, class scheduler.Class,
 	emit func(index int, chunk *Chunk) error,
 ) error {
 	s := p.store
-	if chunkCount := len(p.Manifest().ChunkChecksums); firstIndex < 0 || firstIndex > endIndex || endIndex > chunkCount {
+	if chunkCount := len(p.PayloadInfo().ChunkChecksums); firstIndex < 0 || firstIndex > endIndex || endIndex > chunkCount {
 		return fmt.Errorf("read chunks [%d, %d): the payload has %d chunks", firstIndex, endIndex, chunkCount)
 	}
 	s.mu.Lock()
@@ -98,7 +98,7 @@ func (c *chunkSource) readChunks(ctx context.Context, firstIndex, endIndex int, 
 		for len(window) < min(ReadAheadChunkCount, endIndex-index) {
 			nextIndex := index + len(window)
 			// Waiting for the pool while holding a chunk could deadlock.
-			chunk, err := c.pool.getChunk(ctx, GetChunkLength(int64(c.payload.Manifest().SizeBytes), nextIndex), len(window) == 0)
+			chunk, err := c.pool.getChunk(ctx, GetChunkLength(int64(c.payload.PayloadInfo().SizeBytes), nextIndex), len(window) == 0)
 			if err != nil {
 				return cmp.Or(context.Cause(ctx), err)
 			}
@@ -141,7 +141,7 @@ func (c *chunkSource) openFile() error {
 	c.isCached = c.class != scheduler.ClassScrub && time.Now().Before(state.cacheExpiryTime)
 	return s.runIOLocked(&state.busy, func() error {
 		defer s.GetReadMonitor().End(s.GetReadMonitor().Begin())
-		if err := s.checkFileSize(c.name, state.manifest); err != nil {
+		if err := s.checkFileSize(c.name, state.payloadInfo); err != nil {
 			return err
 		}
 		file, err := s.fs.Open(s.getPath(c.name))
@@ -201,7 +201,7 @@ func (c *chunkSource) fillChunk(ctx context.Context, index int, chunk *Chunk) er
 		return err
 	}
 	s.readBytes.Add(int64(lengthBytes))
-	if checksum, expected := chunk.Seal(lengthBytes), c.payload.Manifest().ChunkChecksums[index]; checksum != expected {
+	if checksum, expected := chunk.Seal(lengthBytes), c.payload.PayloadInfo().ChunkChecksums[index]; checksum != expected {
 		return fmt.Errorf("%w: chunk %d has checksum %016x, expected %016x", ErrDamaged, index, checksum, expected)
 	}
 	return nil

@@ -33,7 +33,7 @@ func (s *Store) Recover(references []Reference) (RecoveryReport, error) {
 	}
 	intact := make([]bool, len(references))
 	for i, reference := range references {
-		intact[i] = s.checkFileSize(reference.Name.String(), reference.Manifest) == nil
+		intact[i] = s.checkFileSize(reference.Name.String(), reference.PayloadInfo) == nil
 	}
 
 	s.mu.Lock()
@@ -60,17 +60,17 @@ func (s *Store) Recover(references []Reference) (RecoveryReport, error) {
 }
 
 func (s *Store) restoreReferenceLocked(reference Reference) (*payloadState, error) {
-	manifest := reference.Manifest
-	if manifest == nil || len(manifest.ChunkChecksums) != CountChunks(int64(manifest.SizeBytes)) {
-		return nil, fmt.Errorf("recover %s: manifest has %d checksums for %d bytes",
-			reference.Name, len(manifest.GetChunkChecksums()), manifest.GetSizeBytes())
+	payloadInfo := reference.PayloadInfo
+	if payloadInfo == nil || len(payloadInfo.ChunkChecksums) != CountChunks(int64(payloadInfo.SizeBytes)) {
+		return nil, fmt.Errorf("recover %s: payload info has %d checksums for %d bytes",
+			reference.Name, len(payloadInfo.GetChunkChecksums()), payloadInfo.GetSizeBytes())
 	}
 	if s.links[reference.Name] != nil {
 		return nil, fmt.Errorf("recover %s: duplicate reference", reference.Name)
 	}
-	state := s.findPayloadLocked(reference.Name.GroupID, manifest)
+	state := s.findPayloadLocked(reference.Name.GroupID, payloadInfo)
 	if state == nil {
-		state = s.addPayloadLocked(reference.Name.GroupID, manifest)
+		state = s.addPayloadLocked(reference.Name.GroupID, payloadInfo)
 		s.space.AddSideBytes(state.getChargedBytes())
 	}
 	restored := &link{name: reference.Name, state: state, referenceCount: 1}

@@ -37,9 +37,9 @@ func TestRecoverJoinsReferencesWithTheDirectory(t *testing.T) {
 		require.Equal(t, []string{intact.Name.String(), short.Name.String()}, f.listFiles())
 		requireFileData(t, f.fs, f.getPath("notes.txt"), data)
 		require.Equal(t, []Reference{missing, short}, f.ListDamaged())
-		requirePayloadData(t, data, f.Acquire(testGroupID, intact.Manifest))
+		requirePayloadData(t, data, f.Acquire(testGroupID, intact.PayloadInfo))
 
-		repaired, err := f.stageCopy(missing.Manifest, data)
+		repaired, err := f.stageCopy(missing.PayloadInfo, data)
 		require.NoError(t, err)
 		requireFileData(t, f.fs, f.getPath(missing.Name.String()), data)
 		repaired.Unpin()
@@ -48,10 +48,10 @@ func TestRecoverJoinsReferencesWithTheDirectory(t *testing.T) {
 	})
 }
 
-func TestRecoverRejectsAnInvalidManifestBeforeUnlinking(t *testing.T) {
+func TestRecoverRejectsAnInvalidPayloadInfoBeforeUnlinking(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.writeFile(makeName(2, 1).String(), 0, []byte("x"))
-		_, err := f.Recover([]Reference{{makeName(1, 1), &pb.Manifest{SizeBytes: 1}}})
+		_, err := f.Recover([]Reference{{makeName(1, 1), &pb.PayloadInfo{SizeBytes: 1}}})
 		require.ErrorContains(t, err, "0 checksums for 1 bytes")
 		require.Len(t, f.listFiles(), 1)
 	})
@@ -97,7 +97,7 @@ func TestCorruptPayloadIsRepairedUnderItsReaders(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		data := generateData(1, ChunkBytes+10)
 		reader := f.stagePayload("upload", data)
-		references := []Reference{{makeName(1, 1), reader.Manifest()}, {makeName(5, 2), reader.Manifest()}}
+		references := []Reference{{makeName(1, 1), reader.PayloadInfo()}, {makeName(5, 2), reader.PayloadInfo()}}
 		f.linkPayload(reader, references[0].Name)
 		f.linkPayload(reader, references[1].Name)
 		f.writeFile(references[0].Name.String(), ChunkBytes, []byte{^data[ChunkBytes]})
@@ -106,13 +106,13 @@ func TestCorruptPayloadIsRepairedUnderItsReaders(t *testing.T) {
 		require.ErrorIs(t, err, ErrDamaged)
 		require.Len(t, read, ChunkBytes, "only checked chunks are emitted")
 		require.Equal(t, references, []Reference{<-f.damages, <-f.damages})
-		require.Nil(t, f.Acquire(testGroupID, reader.Manifest()))
+		require.Nil(t, f.Acquire(testGroupID, reader.PayloadInfo()))
 		require.ErrorIs(t, f.Verify(t.Context(), references[1]), ErrDamaged)
 
 		// This read opens the corrupt file before the repair and fails after it.
 		var repaired *Payload
 		err = reader.ReadChunks(t.Context(), NewChunkPool(ChunkBytes), 0, 2, scheduler.ClassRead, func(int, *Chunk) (err error) {
-			repaired, err = f.stageCopy(reader.Manifest(), data)
+			repaired, err = f.stageCopy(reader.PayloadInfo(), data)
 			return err
 		})
 		require.ErrorIs(t, err, ErrDamaged)
@@ -146,7 +146,7 @@ func BenchmarkRecover(b *testing.B) {
 	store := openStore(b, config)
 	references := make([]Reference, 100_000)
 	for i := range references {
-		references[i] = Reference{FileName{uint64(i % 20_000), uint64(i), 1}, &pb.Manifest{UploadId: fmt.Append(nil, i)}}
+		references[i] = Reference{FileName{uint64(i % 20_000), uint64(i), 1}, &pb.PayloadInfo{UploadId: fmt.Append(nil, i)}}
 		file, err := config.FS.Create(store.getPath(references[i].Name.String()), writeCategory)
 		require.NoError(b, err)
 		require.NoError(b, file.Close())
@@ -168,10 +168,10 @@ func TestStagedRetainedFileIsLinkedWithoutAnUnlink(t *testing.T) {
 		_, err := f.Recover(nil)
 		require.NoError(t, err)
 		fetched := f.stagePayload("upload", data)
-		reference := Reference{name, fetched.Manifest()}
+		reference := Reference{name, fetched.PayloadInfo()}
 		isStaged, err := f.StageRetained(reference)
 		require.NoError(t, err)
-		require.False(t, isStaged, "the manifest has a payload")
+		require.False(t, isStaged, "the payload info has a payload")
 		fetched.Discard()
 		for range 2 {
 			advanceTime(2 * stagedGracePeriod)
@@ -181,7 +181,7 @@ func TestStagedRetainedFileIsLinkedWithoutAnUnlink(t *testing.T) {
 			require.True(t, isStaged)
 		}
 		f.setRules(makeRule(faultfs.OperationRename, faultfs.Rule{Error: faultfs.EIO}))
-		payload := f.Acquire(name.GroupID, reference.Manifest)
+		payload := f.Acquire(name.GroupID, reference.PayloadInfo)
 		f.linkPayload(payload, name)
 		payload.Unpin()
 		f.setRules()

@@ -65,7 +65,7 @@ func (w *Writer) reserveSpaceLocked() (err error) {
 		return err
 	}
 	isReplaced := func(state *payloadState) bool {
-		return s.isDamagedLocked(state) && int64(state.manifest.SizeBytes) == w.request.SizeBytes
+		return s.isDamagedLocked(state) && int64(state.payloadInfo.SizeBytes) == w.request.SizeBytes
 	}
 	if !w.request.IsPacedByClient && slices.ContainsFunc(s.payloads[w.key], isReplaced) {
 		w.replacedBytes, err = w.reservedBytes, s.space.ReserveReplacement(w.reservedBytes)

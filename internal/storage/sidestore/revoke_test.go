@@ -14,7 +14,7 @@ func (f *fixture) startStalledRead(payload *Payload) (finish func() error) {
 	resumed, result := make(chan struct{}), make(chan error, 1)
 	payload.MarkRevocable()
 	go func() {
-		result <- payload.ReadChunks(f.t.Context(), NewChunkPool(ChunkBytes), 0, len(payload.Manifest().ChunkChecksums), scheduler.ClassRead, func(int, *Chunk) error {
+		result <- payload.ReadChunks(f.t.Context(), NewChunkPool(ChunkBytes), 0, len(payload.PayloadInfo().ChunkChecksums), scheduler.ClassRead, func(int, *Chunk) error {
 			select {
 			case <-resumed:
 			case <-f.t.Context().Done():
@@ -31,8 +31,8 @@ func (f *fixture) startStalledRead(payload *Payload) (finish func() error) {
 func TestReadOfAReleasedPayloadEndsAfterItsGracePeriod(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		name := makeName(2, 1)
-		manifest := f.importPayload(name, generateData(1, 3*ChunkBytes))
-		quick, early, late := f.Acquire(testGroupID, manifest), f.Acquire(testGroupID, manifest), f.Acquire(testGroupID, manifest)
+		payloadInfo := f.importPayload(name, generateData(1, 3*ChunkBytes))
+		quick, early, late := f.Acquire(testGroupID, payloadInfo), f.Acquire(testGroupID, payloadInfo), f.Acquire(testGroupID, payloadInfo)
 		finishQuick, finishEarly := f.startStalledRead(quick), f.startStalledRead(early)
 		advanceTime(time.Hour)
 		f.Release([]FileName{name})

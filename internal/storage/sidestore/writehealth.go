@@ -116,8 +116,8 @@ func (s *Store) stageProbe(ctx context.Context, sizeBytes int) error {
 	clear(chunk.Bytes())
 	chunk.Seal(sizeBytes)
 	// No group has ID 0.
-	manifest := ComputeManifest([]byte("probe"), chunk.Bytes())
-	writer, err := s.Stage(StageRequest{UploadID: manifest.UploadId, SizeBytes: int64(sizeBytes), Class: scheduler.ClassQuorum})
+	payloadInfo := ComputePayloadInfo([]byte("probe"), chunk.Bytes())
+	writer, err := s.Stage(StageRequest{UploadID: payloadInfo.UploadId, SizeBytes: int64(sizeBytes), Class: scheduler.ClassQuorum})
 	if err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (s *Store) stageProbe(ctx context.Context, sizeBytes int) error {
 	if err := writer.WriteChunk(chunk, nil); err != nil {
 		return err
 	}
-	payload, err := writer.Finish(manifest)
+	payload, err := writer.Finish(payloadInfo)
 	if err == nil {
 		payload.Discard()
 	}

@@ -70,8 +70,8 @@ type Writer struct {
 	reservedBytes int64
 	// requiredBytes is the space of the chunks so far, and pauseOffset its value when the reservation last shrank.
 	requiredBytes, pauseOffset int64
-	// manifest is set by Finish, after the last chunk was queued.
-	manifest *pb.Manifest
+	// payloadInfo is set by Finish, after the last chunk was queued.
+	payloadInfo *pb.PayloadInfo
 }
 
 // chunkWrite is a queued chunk, of which the Writer holds one reference.
@@ -167,31 +167,31 @@ func (w *Writer) queueChunk(chunk *Chunk, onWritten func()) error {
 	return nil
 }
 
-// ComputeManifest returns the manifest of a payload that is in memory.
-func ComputeManifest(uploadID, data []byte) *pb.Manifest {
-	manifest := &pb.Manifest{UploadId: uploadID, SizeBytes: uint64(len(data)), Digest: api.ComputeDigest(data)}
+// ComputePayloadInfo returns the payload info of a payload that is in memory.
+func ComputePayloadInfo(uploadID, data []byte) *pb.PayloadInfo {
+	payloadInfo := &pb.PayloadInfo{UploadId: uploadID, SizeBytes: uint64(len(data)), Digest: api.ComputeDigest(data)}
 	for chunk := range slices.Chunk(data, ChunkBytes) {
-		manifest.ChunkChecksums = append(manifest.ChunkChecksums, xxh3.Hash(chunk))
+		payloadInfo.ChunkChecksums = append(payloadInfo.ChunkChecksums, xxh3.Hash(chunk))
 	}
-	return manifest
+	return payloadInfo
 }
 
 // Finish waits for the writes, syncs the file and returns the pinned payload. The
-// upload ID, size and chunk checksums of manifest must equal what was written
+// upload ID, size and chunk checksums of payloadInfo must equal what was written
 // (ErrMismatch). If this node has a damaged copy of the payload, its files are durably
 // replaced. On an error the file is discarded; a failed sync is never retried.
-func (w *Writer) Finish(manifest *pb.Manifest) (*Payload, error) {
-	if string(manifest.GetUploadId()) != w.key.uploadID || manifest.GetSizeBytes() != uint64(w.sizeBytes) ||
-		!slices.Equal(manifest.GetChunkChecksums(), w.checksums) {
-		return nil, w.abortWithError(fmt.Errorf("%w: the %d bytes written do not match manifest %x of %d bytes",
-			ErrMismatch, w.sizeBytes, manifest.GetUploadId(), manifest.GetSizeBytes()))
+func (w *Writer) Finish(payloadInfo *pb.PayloadInfo) (*Payload, error) {
+	if string(payloadInfo.GetUploadId()) != w.key.uploadID || payloadInfo.GetSizeBytes() != uint64(w.sizeBytes) ||
+		!slices.Equal(payloadInfo.GetChunkChecksums(), w.checksums) {
+		return nil, w.abortWithError(fmt.Errorf("%w: the %d bytes written do not match payload info %x of %d bytes",
+			ErrMismatch, w.sizeBytes, payloadInfo.GetUploadId(), payloadInfo.GetSizeBytes()))
 	}
 	if w.request.SizeBytes != UnknownSize && w.sizeBytes != w.request.SizeBytes {
 		return nil, w.abortWithError(fmt.Errorf("%w: received %d bytes, expected %d", ErrMismatch, w.sizeBytes, w.request.SizeBytes))
 	}
 	w.mu.Lock()
-	w.manifest = &pb.Manifest{
-		UploadId: []byte(w.key.uploadID), SizeBytes: uint64(w.sizeBytes), ChunkChecksums: w.checksums, Digest: slices.Clone(manifest.GetDigest()),
+	w.payloadInfo = &pb.PayloadInfo{
+		UploadId: []byte(w.key.uploadID), SizeBytes: uint64(w.sizeBytes), ChunkChecksums: w.checksums, Digest: slices.Clone(payloadInfo.GetDigest()),
 	}
 	w.mu.Unlock()
 	wakeup.Notify(w.signal)

@@ -45,16 +45,16 @@ func TestFileContainsExactlyThePayload(t *testing.T) {
 					writer, err := store.Stage(StageRequest{GroupID: testGroupID, UploadID: []byte(name.String()), SizeBytes: declaredBytes, Class: scheduler.ClassImport})
 					require.NoError(t, err)
 					require.NoError(t, writeData(writer, data))
-					payload, err := writer.Finish(ComputeManifest([]byte(name.String()), data))
+					payload, err := writer.Finish(ComputePayloadInfo([]byte(name.String()), data))
 					require.NoError(t, err)
 					defer payload.Unpin()
-					require.Equal(t, api.ComputeDigest(data), payload.Manifest().Digest)
+					require.Equal(t, api.ComputeDigest(data), payload.PayloadInfo().Digest)
 					requirePayloadData(t, data, payload)
 
 					_, err = store.Link([]Link{{payload, name}})
 					require.NoError(t, err)
 					requireFileData(t, fs, store.getPath(name.String()), data)
-					require.NoError(t, store.Verify(t.Context(), Reference{name, payload.Manifest()}))
+					require.NoError(t, store.Verify(t.Context(), Reference{name, payload.PayloadInfo()}))
 					usedBytes += disk.RoundUpToBlock(int64(sizeBytes))
 					require.Equal(t, usedBytes, store.GetSpace().UsedBytes)
 				})
@@ -69,7 +69,7 @@ func TestWriterRejectsWrongLengths(t *testing.T) {
 
 		short := f.startUpload("short", 10)
 		require.NoError(t, writeData(short, generateData(1, 9)))
-		_, err := short.Finish(ComputeManifest([]byte("short"), generateData(1, 9)))
+		_, err := short.Finish(ComputePayloadInfo([]byte("short"), generateData(1, 9)))
 		require.ErrorIs(t, err, ErrMismatch)
 
 		partial := f.startUpload("partial", UnknownSize)
@@ -82,19 +82,19 @@ func TestWriterRejectsWrongLengths(t *testing.T) {
 	})
 }
 
-func TestFinishChecksTheManifest(t *testing.T) {
+func TestFinishChecksThePayloadInfo(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, follower *fixture) {
 		data := generateData(1, ChunkBytes+100)
-		manifest := newFixture(t, vfs.NewMem(), 0).stagePayload("upload", data).Manifest()
+		payloadInfo := newFixture(t, vfs.NewMem(), 0).stagePayload("upload", data).PayloadInfo()
 
-		_, err := follower.stageCopy(manifest, generateData(2, len(data)))
+		_, err := follower.stageCopy(payloadInfo, generateData(2, len(data)))
 		require.ErrorIs(t, err, ErrMismatch)
 		follower.requireEmpty()
 
-		payload, err := follower.stageCopy(manifest, data)
+		payload, err := follower.stageCopy(payloadInfo, data)
 		require.NoError(t, err)
-		require.True(t, manifest.EqualVT(payload.Manifest()))
-		require.NotNil(t, follower.Acquire(testGroupID, manifest))
+		require.True(t, payloadInfo.EqualVT(payload.PayloadInfo()))
+		require.NotNil(t, follower.Acquire(testGroupID, payloadInfo))
 	})
 }
 
@@ -169,7 +169,7 @@ func TestCloseLeavesOnlyReferencedFiles(t *testing.T) {
 
 		require.NoError(t, f.Close())
 		require.Equal(t, []string{makeName(1, 1).String()}, f.listFiles())
-		_, err := writer.Finish(ComputeManifest([]byte("unfinished"), generateData(4, ChunkBytes)))
+		_, err := writer.Finish(ComputePayloadInfo([]byte("unfinished"), generateData(4, ChunkBytes)))
 		require.ErrorIs(t, err, ErrClosed)
 		_, err = readPayload(pinned)
 		require.ErrorIs(t, err, ErrClosed)
@@ -197,7 +197,7 @@ func TestAbortInterruptsFinishOnAStalledDisk(t *testing.T) {
 		writer := f.startUpload("upload", 10)
 		require.NoError(t, writeData(writer, generateData(1, 10)))
 		time.AfterFunc(time.Second, writer.Abort)
-		_, err := writer.Finish(ComputeManifest([]byte("upload"), generateData(1, 10)))
+		_, err := writer.Finish(ComputePayloadInfo([]byte("upload"), generateData(1, 10)))
 		require.ErrorIs(t, err, ErrAborted)
 		f.setRules()
 		f.requireEmpty()
@@ -219,7 +219,7 @@ func TestRecentSmallFileIsReadWithoutASchedulerPermit(t *testing.T) {
 		requirePayloadData(t, data, payload)
 		require.Zero(t, countPermits(scheduler.ClassRead))
 
-		require.NoError(t, f.Verify(t.Context(), Reference{name, payload.Manifest()}))
+		require.NoError(t, f.Verify(t.Context(), Reference{name, payload.PayloadInfo()}))
 		require.EqualValues(t, 2, countPermits(scheduler.ClassScrub), "Verify must read from the device")
 
 		advanceTime(cachedPeriod)

@@ -205,7 +205,7 @@ func (a *attempt) send(n *node, done func(*api.Error)) {
 		n.submitAppend(request, finish)
 		return
 	}
-	request.CheckOnly, request.Payload = true, &pb.Manifest{SizeBytes: uint64(len(a.makeData(0)))}
+	request.CheckOnly, request.Payload = true, &pb.PayloadInfo{SizeBytes: uint64(len(a.makeData(0)))}
 	n.submitAppend(request, func(answer *replica.Append, err *api.Error) {
 		if err != nil || answer.Duplicate {
 			finish(answer, err)
@@ -229,7 +229,7 @@ func (a *attempt) upload(n *node, descriptor *pb.Descriptor, finish func(*replic
 	for _, member := range descriptor.Members {
 		follower := c.getNode(member.StoreId)
 		isSkipped := c.drawBool(2*c.network.lossProbability) || (a.stageOn != nil && !slices.Contains(a.stageOn, follower))
-		if follower != n && !isSkipped && follower.copyPayload(a.g.id, payload.Manifest(), []uint64{n.id}) == nil {
+		if follower != n && !isSkipped && follower.copyPayload(a.g.id, payload.PayloadInfo(), []uint64{n.id}) == nil {
 			stagedStores = append(stagedStores, follower.id)
 			if !member.Learner {
 				voterCount++
@@ -248,7 +248,7 @@ func (a *attempt) upload(n *node, descriptor *pb.Descriptor, finish func(*replic
 	var propose func()
 	propose = func() {
 		request := a.makeRequest()
-		request.Payload, request.StagedStores, request.IgnoreLag = payload.Manifest(), stagedStores, c.now > deadline
+		request.Payload, request.StagedStores, request.IgnoreLag = payload.PayloadInfo(), stagedStores, c.now > deadline
 		n.submitAppend(request, func(answer *replica.Append, err *api.Error) {
 			if err == replica.ErrReplicasLagging {
 				c.counts["replicas lagging"]++

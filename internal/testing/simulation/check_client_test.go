@@ -12,7 +12,7 @@ import (
 // This file holds the checkers of what clients are promised.
 
 // checkCommittedAppend checks a batch against state, the state just before it.
-func (g *group) checkCommittedAppend(state *committedEntry, a *attempt, batch *pb.Batch, manifest *pb.Manifest) {
+func (g *group) checkCommittedAppend(state *committedEntry, a *attempt, batch *pb.Batch, payloadInfo *pb.PayloadInfo) {
 	c, o := g.c, a.operation
 	check := func(holds bool, property string) {
 		c.check(holds, property, "group %d, index %d, offset %d: operation %d, attempt %d", g.id, state.Index, state.NextOffset, o.id, a.id)
@@ -21,8 +21,8 @@ func (g *group) checkCommittedAppend(state *committedEntry, a *attempt, batch *p
 	check(!a.isCommitted, "no duplicate")
 	check(o.committed == nil || (o.key == nil && o.producer == nil), "no duplicate")
 	check(o.key == nil || g.keys[*o.key] == nil, "no duplicate")
-	check(batch.EqualVT(a.makeBatch()) && (manifest != nil) == o.isSideloaded, "records are unchanged")
-	check(manifest == nil || bytes.Equal(manifest.Digest, api.ComputeDigest(makePayload(makeUploadID(o.id)))), "records are unchanged")
+	check(batch.EqualVT(a.makeBatch()) && (payloadInfo != nil) == o.isSideloaded, "records are unchanged")
+	check(payloadInfo == nil || bytes.Equal(payloadInfo.Digest, api.ComputeDigest(makePayload(makeUploadID(o.id)))), "records are unchanged")
 	check(!state.isSealed, "no append after a seal")
 	check(o.epoch == state.epoch, "no append from a fenced writer")
 	check(o.expectedOffset == nil || *o.expectedOffset == state.NextOffset, "expected_offset holds")

@@ -70,7 +70,7 @@ func (n *node) checkAppliedEntries(g *group, firstIndex, lastIndex uint64) {
 		n.c.check(entry.Position == expected.Position && bytes.Equal(entry.Raft.Data, expected.data), "same entry at each index",
 			"store %d, group %d: applied %+v, expected %+v", n.id, g.id, entry.Position, expected.Position)
 		if entry.Body.Payload != nil {
-			n.checkPayloadIsPresent(sidestore.Reference{Name: sidestore.FileName{GroupID: g.id, Index: entry.Index, Term: entry.Term}, Manifest: entry.Body.Payload})
+			n.checkPayloadIsPresent(sidestore.Reference{Name: sidestore.FileName{GroupID: g.id, Index: entry.Index, Term: entry.Term}, PayloadInfo: entry.Body.Payload})
 		}
 	}
 }
@@ -148,7 +148,7 @@ func (n *node) checkVoteIsDurable(log *logstore.Log) {
 
 // checkPayloadIsPresent reads the file itself, not through the side store (I1, I4).
 func (n *node) checkPayloadIsPresent(reference sidestore.Reference) {
-	if n.damagedUploads[string(reference.Manifest.UploadId)] {
+	if n.damagedUploads[string(reference.PayloadInfo.UploadId)] {
 		return
 	}
 	file, err := n.disk.Open(getSidePath(reference.Name))
@@ -156,7 +156,7 @@ func (n *node) checkPayloadIsPresent(reference sidestore.Reference) {
 	defer file.Close()
 	data, err := io.ReadAll(file)
 	n.c.checkNoError(err, "read side file")
-	n.c.check(bytes.Equal(data, makePayload(reference.Manifest.UploadId)), "referenced payloads are synced (I1, I4)", "store %d: %s has other bytes", n.id, reference.Name)
+	n.c.check(bytes.Equal(data, makePayload(reference.PayloadInfo.UploadId)), "referenced payloads are synced (I1, I4)", "store %d: %s has other bytes", n.id, reference.Name)
 }
 
 // checkSizesAndReferences recounts every stored replica (I3).
@@ -167,7 +167,7 @@ func (n *node) checkSizesAndReferences() {
 		var references []sidestore.Reference
 		result, err := n.store.Recount(groupID, 0, 0, func(reference sidestore.Reference) (uint64, error) {
 			references = append(references, reference)
-			return uint64(len(makePayload(reference.Manifest.UploadId))), nil
+			return uint64(len(makePayload(reference.PayloadInfo.UploadId))), nil
 		})
 		n.c.checkNoError(err, "recount")
 		n.c.check(len(result.Errors) == 0, "size equals recount", "store %d: %q", n.id, result.Errors)

@@ -206,7 +206,7 @@ func (n *node) listReferences() []sidestore.Reference {
 // damageFile overwrites the first byte of a side file, or removes the file.
 func (n *node) damageFile(reference sidestore.Reference, removes bool) {
 	n.c.record("damaged file", "store %d, %s, removed %t", n.id, reference.Name, removes)
-	n.damagedUploads[string(reference.Manifest.UploadId)] = true
+	n.damagedUploads[string(reference.PayloadInfo.UploadId)] = true
 	name := getSidePath(reference.Name)
 	if _, err := n.fs.Stat(name); err != nil {
 		return // An earlier call removed it.
@@ -218,6 +218,6 @@ func (n *node) damageFile(reference sidestore.Reference, removes bool) {
 	file, err := n.fs.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
 	n.c.checkNoError(err, "open side file")
 	defer file.Close()
-	_, err = file.WriteAt([]byte{^makePayload(reference.Manifest.UploadId)[0]}, 0)
+	_, err = file.WriteAt([]byte{^makePayload(reference.PayloadInfo.UploadId)[0]}, 0)
 	n.c.checkNoError(err, "overwrite side file")
 }

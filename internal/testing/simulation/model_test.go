@@ -134,15 +134,15 @@ func (g *group) commitEntry(entry *logstore.Entry) {
 }
 
 func (g *group) commitBatch(next *committedEntry, batch *pb.Batch, body *pb.Entry) {
-	manifest := body.Payload
+	payloadInfo := body.Payload
 	metadata, _, _, err := pb.ConsumeRecordFrame(batch.Frames)
 	g.c.checkNoError(err, "decode record")
 	a := g.attempts[binary.BigEndian.Uint64(metadata)]
-	g.checkCommittedAppend(next, a, batch, manifest)
+	g.checkCommittedAppend(next, a, batch, payloadInfo)
 	g.checkEntryTime(body, a.sendTime)
 	for i := range a.recordCount {
-		size := logstore.Size{InlineBytes: attemptIDBytes, SideBytes: manifest.GetSizeBytes(), SideFileCount: 1}
-		if manifest == nil {
+		size := logstore.Size{InlineBytes: attemptIDBytes, SideBytes: payloadInfo.GetSizeBytes(), SideFileCount: 1}
+		if payloadInfo == nil {
 			size = logstore.Size{InlineBytes: uint64(attemptIDBytes + len(a.makeData(i)))}
 		}
 		g.recordSizes[next.NextOffset+uint64(i)] = size
@@ -158,8 +158,8 @@ func (g *group) commitBatch(next *committedEntry, batch *pb.Batch, body *pb.Entr
 	}
 	next.NextOffset += uint64(batch.RecordCount)
 	next.InlineBytes += batch.InlineBytes
-	if manifest != nil {
-		next.SideBytes += manifest.SizeBytes
+	if payloadInfo != nil {
+		next.SideBytes += payloadInfo.SizeBytes
 		next.SideFileCount++
 	}
 }

@@ -31,8 +31,8 @@ func makePayload(uploadID []byte) []byte {
 	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, hash), 1+int(hash%600))
 }
 
-// stagePayload writes and syncs data. manifest is nil on the node that first receives the upload.
-func (n *node) stagePayload(groupID uint64, uploadID, data []byte, manifest *pb.Manifest, class scheduler.Class) (*sidestore.Payload, error) {
+// stagePayload writes and syncs data. payloadInfo is nil on the node that first receives the upload.
+func (n *node) stagePayload(groupID uint64, uploadID, data []byte, payloadInfo *pb.PayloadInfo, class scheduler.Class) (*sidestore.Payload, error) {
 	writer, err := n.files.Stage(sidestore.StageRequest{GroupID: groupID, UploadID: uploadID, SizeBytes: int64(len(data)), Class: class})
 	if err != nil {
 		return nil, err
@@ -45,19 +45,19 @@ func (n *node) stagePayload(groupID uint64, uploadID, data []byte, manifest *pb.
 	if err := writer.WriteChunk(chunk, nil); err != nil {
 		return nil, err
 	}
-	if manifest == nil {
-		manifest = sidestore.ComputeManifest(uploadID, data)
+	if payloadInfo == nil {
+		payloadInfo = sidestore.ComputePayloadInfo(uploadID, data)
 	}
-	payload, err := writer.Finish(manifest)
+	payload, err := writer.Finish(payloadInfo)
 	if err == nil {
-		n.race.stagedGroupID, n.race.stagedManifest = groupID, payload.Manifest()
+		n.race.stagedGroupID, n.race.stagedPayloadInfo = groupID, payload.PayloadInfo()
 	}
 	return payload, err
 }
 
 // readPayload returns nil unless the side store serves the payload.
-func (n *node) readPayload(groupID uint64, manifest *pb.Manifest) []byte {
-	payload := n.files.Acquire(groupID, manifest)
+func (n *node) readPayload(groupID uint64, payloadInfo *pb.PayloadInfo) []byte {
+	payload := n.files.Acquire(groupID, payloadInfo)
 	if payload == nil {
 		return nil
 	}
@@ -68,19 +68,19 @@ func (n *node) readPayload(groupID uint64, manifest *pb.Manifest) []byte {
 		return nil
 	})
 	if err != nil {
-		n.c.check(n.damagedUploads[string(manifest.UploadId)], "no unexpected error", "read payload on store %d: %v", n.id, err)
+		n.c.check(n.damagedUploads[string(payloadInfo.UploadId)], "no unexpected error", "read payload on store %d: %v", n.id, err)
 		return nil
 	}
-	n.c.check(bytes.Equal(data, makePayload(manifest.UploadId)), "damaged bytes are never served", "store %d, upload %x", n.id, manifest.UploadId)
+	n.c.check(bytes.Equal(data, makePayload(payloadInfo.UploadId)), "damaged bytes are never served", "store %d, upload %x", n.id, payloadInfo.UploadId)
 	return data
 }
 
 // copyPayload stages the payload from the first source that serves it, and leaves it unpinned.
-func (n *node) copyPayload(groupID uint64, manifest *pb.Manifest, sources []uint64) error {
+func (n *node) copyPayload(groupID uint64, payloadInfo *pb.PayloadInfo, sources []uint64) error {
 	for _, storeID := range sources {
 		if source := n.c.getNode(storeID); source != n && n.c.areConnected(n, source) {
-			if data := source.readPayload(groupID, manifest); data != nil {
-				payload, err := n.stagePayload(groupID, manifest.UploadId, data, manifest, scheduler.ClassCatchUp)
+			if data := source.readPayload(groupID, payloadInfo); data != nil {
+				payload, err := n.stagePayload(groupID, payloadInfo.UploadId, data, payloadInfo, scheduler.ClassCatchUp)
 				if err == nil {
 					payload.Unpin()
 				}
@@ -97,7 +97,7 @@ func (n *node) Fetch(request replica.FetchRequest) {
 	}
 	n.schedule(n.c.drawDelay(4*n.c.network.maxDelay), func() {
 		if err := request.Context.Err(); err != nil {
-			n.c.record("fetch cancelled", "store %d, group %d, upload %x", n.id, request.GroupID, request.Manifest.UploadId)
+			n.c.record("fetch cancelled", "store %d, group %d, upload %x", n.id, request.GroupID, request.PayloadInfo.UploadId)
 			n.post(func() { n.set.FinishFetch(request, err) })
 			return
 		}
@@ -105,8 +105,8 @@ func (n *node) Fetch(request replica.FetchRequest) {
 			n.schedule(replica.TickInterval, func() { n.Fetch(request) })
 			return
 		}
-		err := n.copyPayload(request.GroupID, request.Manifest, request.Sources)
-		n.c.record("fetch", "store %d, group %d, upload %x, succeeded %t", n.id, request.GroupID, request.Manifest.UploadId, err == nil)
+		err := n.copyPayload(request.GroupID, request.PayloadInfo, request.Sources)
+		n.c.record("fetch", "store %d, group %d, upload %x, succeeded %t", n.id, request.GroupID, request.PayloadInfo.UploadId, err == nil)
 		n.post(func() { n.set.FinishFetch(request, err) })
 	})
 }
@@ -119,7 +119,7 @@ func (n *node) repairFiles() {
 		for _, member := range n.getSummary(n.c.getGroup(reference.Name.GroupID)).GetGroup().GetMembers() {
 			sources = append(sources, member.StoreId)
 		}
-		if n.copyPayload(reference.Name.GroupID, reference.Manifest, sources) == nil {
+		if n.copyPayload(reference.Name.GroupID, reference.PayloadInfo, sources) == nil {
 			n.c.record("repair", "store %d, %s", n.id, reference.Name)
 		}
 	}
@@ -129,7 +129,7 @@ func (n *node) repairFiles() {
 // scrubFiles makes the side store find every damaged file.
 func (n *node) scrubFiles() {
 	for _, reference := range n.listReferences() {
-		if n.damagedUploads[string(reference.Manifest.UploadId)] {
+		if n.damagedUploads[string(reference.PayloadInfo.UploadId)] {
 			_ = n.files.Verify(context.Background(), reference) // A failure marks the file.
 		}
 	}

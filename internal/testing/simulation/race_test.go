@@ -29,8 +29,8 @@ type raceState struct {
 	// hasFormerVersion means that the node has not heard of the active cluster version.
 	hasFormerVersion bool
 	// These name the payload that the node staged last.
-	stagedGroupID  uint64
-	stagedManifest *pb.Manifest
+	stagedGroupID     uint64
+	stagedPayloadInfo *pb.PayloadInfo
 }
 
 func (h racingHost) isRacing() bool { return h.c.network.raceProbability > 0 }
@@ -125,13 +125,13 @@ func (h racingHost) changeInput(storeID uint64) {
 
 // expireStagedPayload ends a grace period early. Only a pin or a reference then keeps the file (I4).
 func (h racingHost) expireStagedPayload() {
-	if h.race.stagedManifest == nil {
+	if h.race.stagedPayloadInfo == nil {
 		return
 	}
-	if payload := h.files.Acquire(h.race.stagedGroupID, h.race.stagedManifest); payload != nil {
+	if payload := h.files.Acquire(h.race.stagedGroupID, h.race.stagedPayloadInfo); payload != nil {
 		payload.Discard()
 	}
-	h.race.stagedManifest = nil
+	h.race.stagedPayloadInfo = nil
 }
 
 // changeStore changes a store's status until the next ping at the latest. As in a real node, the event follows in a later turn.

@@ -261,7 +261,7 @@ func TestTruncationCancelsFetchesAndRemovesStagedFiles(t *testing.T) {
 		s.node3.areFetchesSuspended = true
 		// The second payload arrives, and the first does not.
 		second := s.node1.listReferences()[1]
-		require.NoError(t, s.node3.copyPayload(s.g.id, second.Manifest, []uint64{s.node1.id}))
+		require.NoError(t, s.node3.copyPayload(s.g.id, second.PayloadInfo, []uint64{s.node1.id}))
 		s.runFor(stepTimeout)
 		require.Equal(t, 1, s.node3.files.GetStats().StagedCount)
 
