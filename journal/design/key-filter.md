@@ -67,3 +67,5 @@ Pruning starts at second 60, so the first 20 s time the filter by itself. Prunin
 Plain appends to one group reached 530,000/s on the shared machine, at 4 µs for all three nodes against 45. A keyed append is a batch of its own, and costs
 each replica two Pebble rows and their compaction. Storing only the sequence in the row by hash would halve those bytes, but is a new stored format.
 Keyless conditional appends are still limited to 64 per commit.
+
+The driver of these runs is `internal/tools/keybench` in commit 405fd193.
