@@ -72,6 +72,7 @@ func TestOnlyCursorMovesThatFreeSpaceUseTheLastReserve(t *testing.T) {
 			defer n.setFaults(faultfs.Faults{})
 		}
 		requireCode(t, api.Code_CODE_DISK_FULL, g.repeatFence(20_000))
+		time.Sleep(time.Second) // The leadership may be moving to a node that has not learned its peers' space levels yet.
 		moveCursor := func(name string, offset uint64) error {
 			return g.executeAtLeader(&api.CommandRequest{Command: &api.CommandRequest_SetCursor{SetCursor: &api.SetCursor{Name: name, Offset: offset}}})
 		}
