@@ -71,7 +71,42 @@ The machines mostly wait, so coordination comes first. In the order of the time 
    The busiest nodes sent 155 to 191 MiB/s, because a leader sends every byte 2 or 4 times. Forwarding along a chain would halve that or better.
 5. **Leaderships move 35 to 43 times a second** when many hosts are slow at once. What that costs was not measured.
 
-Computing and disks are not the limit at this size: hashing takes 0.1% of an upload's time. They are on three nodes with one disk, which needs its own table.
+Computing and disks are not the limit at this size: hashing takes 0.1% of an upload's time. They are on three nodes with one disk, which has [its own table](#three-nodes-on-one-disk).
 
 Wrong guess: that a window of 1.5 times the earlier run's duration would be enough.
 A repetition should run until the job ends.
+
+## Three nodes on one disk
+
+The main job at commit e49ae43c, on an otherwise idle VM with 32 cores: three windows of 60 s that alternate with a8ff57eb ([all loads](../../docs/performance.md#main-job)).
+A script read `/proc/stat`, `/proc/diskstats` and the nodes' `/metrics` at both ends of each window. The host withheld 71, 6 and 2 vCPU-seconds from the three rounds.
+
+The limit is counted twice. The **model** ran for 8 s just before the job: three processes that write, sync, rename and recycle files of 8 to 64 MiB beside a log with 20,000 writes/s
+and two syncs per commit, under time division, without Raft or a network. Its figure is the median of three slices of 0.5 s, so it does not see the disk's drift during the window.
+The **probe** is the best of `bench`'s plain writers, divided by 3 replicas.
+
+| | Run 1 | Run 2 | Run 3 | a8ff57eb, run 3 |
+|---|---|---|---|---|
+| **Goodput,** MiB/s: acknowledged and on all replicas | 578 | 698 | 704 | 614 |
+| **Limit,** MiB/s: model; probe | 674; 1,388 | 852; 1,127 | 796; 1,091 | 869; 1,143 |
+| **One import:** median; p99, s | 11.8; 18.4 | 10.5; 14.7 | 9.7; 15.7 | 12.0; 15.2 |
+| **One small write:** median; p99, ms | 13.0; 25.1 | 11.7; 23.3 | 11.6; 21.5 | 8.4; 17.9 |
+| The same before the imports | 8.3; 14 | 5.7; 9 | 4.9; 8 | 2.8; 6 |
+| **The machine's cores,** %: user; kernel; idle; withheld | 10; 9; 79; 3 | 10; 9; 81; 0 | 10; 9; 81; 0 | 17; 14; 69; 0 |
+| Cores of all nodes; of the client | 4.2; 1.5 | 3.9; 1.4 | 3.9; 1.4 | 7.6; 2.5 |
+| **The disk:** time with a request in flight; idle, % | 92; 8 | 96; 4 | 96; 4 | 96; 4 |
+| MiB/s written; MiB/s discarded; flushes/s | 1,761; 89; 756 | 2,123; 107; 786 | 2,146; 95; 780 | 1,881; 102; 1,530 |
+| Time in which a node's disk bound held bulk writes back, % | 97 | 96 | 99 | 100 |
+| **A leader's time for an upload,** mean, s | 11.8 | 10.0 | 9.6 | 11.1 |
+| Of that, waiting for admission, % | 89 | 89 | 89 | 89 |
+| Mean wait of a chunk, ms: for the disk; for a follower's receive buffer | 26; 17 | 21; 14 | 23; 14 | 24; 15 |
+
+The disk is the limit: it is almost never idle, bulk writes almost always wait for it, and four fifths of the cores are idle. An import's latency is the queue of 200 in flight,
+and an admitted upload takes 1.0 to 1.4 s. The goodput is 15 to 26% above that of a8ff57eb in the two quiet rounds, not twice as high; the release did better on this VM than in earlier series.
+
+**Open: the full load's tail.** Its p99 was 90 to 151 ms, against 36 for the release and 16 to 17 before the imports, with 70% of the cores idle. The thirds of its windows had
+559, 298, 450; 452, 374, 187; and 559, 269, 408 MiB/s, so the first 20 s are the best, and the short runs that chose the controller could not show this. The disk discarded 171 to 199 MiB/s,
+and the model had 584 to 816 MiB/s at 11 to 15 ms. Neither the seconds' latencies nor the commits' phases were kept, so the cause is not known.
+
+Not measured: an admitted upload's split between the client, the followers and the disk; CPU time of leaders and followers apart; the model over 60 s.
+600,000 writes/s, uniform writes and the peers were planned, but the release's slow verification used their time.
