@@ -102,7 +102,7 @@ func (n *node) queryClusterID(ctx context.Context) discoveryAnswer {
 	switch {
 	case api.GetCode(err) == api.Code_CODE_TIMEOUT:
 		// The calls that follow should not wait for this node again.
-		n.isSuspected.Store(true)
+		n.failedPingCount.Add(1)
 		answer.err = withOutcome(newNoAnswerError(n), false)
 	case err != nil:
 		answer.err = withOutcome(err, false)
@@ -179,7 +179,7 @@ func (n *node) checkCluster(err error) error {
 	}
 	refusal := api.AsError(err)
 	n.foreignRefusal.Store(refusal)
-	n.isSuspected.Store(true)
+	n.failedPingCount.Add(1)
 	n.recheckConnections()
 	if slices.ContainsFunc(n.client.listNodes(), func(other *node) bool { return !other.isForeign() }) {
 		refusal = api.Refusedf(api.Code_CODE_UNAVAILABLE, "%s", refusal.Message)

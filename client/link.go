@@ -19,8 +19,13 @@ import (
 	"github.com/milvale/sidelog/internal/progress"
 )
 
-// linkTimeout bounds the wait for a local replica that lags, after which the record is copied.
-const linkTimeout = 5 * time.Second
+// A copy doubles the I/O of a machine, so a local node that is slow, overloaded or restarting gets time.
+const (
+	// linkTimeout bounds the attempts to link one record, after which it is copied.
+	linkTimeout = 20 * time.Second
+	// maxLinkFailedPingCount ends all attempts until the node answers again: after 3 s if it is down, and 10 s if it hangs.
+	maxLinkFailedPingCount = 15
+)
 
 // LinkMethod says how LinkRecord provided its file.
 type LinkMethod string
@@ -94,7 +99,25 @@ func (g *Group) createRecordFile(ctx context.Context, record *api.Record, path s
 	return LinkResult{Method: MethodCopied, CopyReason: linkErr.Error()}, err
 }
 
-// createLink makes one attempt. Only the client creates path, because the node may run the request after the timeout.
+// linkRouter sends every attempt to the local node.
+type linkRouter struct{ local *node }
+
+func (r linkRouter) chooseNode() *node { return r.local }
+
+func (r linkRouter) isNodeMissing() bool {
+	return !r.local.checkLiveness() && r.local.failedPingCount.Load() >= maxLinkFailedPingCount
+}
+
+func (r linkRouter) pollStalledAttempt(*node, *stall) bool { return r.isNodeMissing() }
+
+func (r linkRouter) recordFailure(_ *node, failure *api.Error, _ time.Duration) *api.Error {
+	if failure.Code == api.Code_CODE_OVERLOADED || failure.Code == api.Code_CODE_UNAVAILABLE && !r.isNodeMissing() {
+		return nil
+	}
+	return failure
+}
+
+// createLink renames the node's link to path. The node must not create path, because it may run a request after the timeout.
 func (g *Group) createLink(ctx context.Context, record *api.Record, markerPath, path string) error {
 	if !record.Sideloaded {
 		return errors.New("the record is inline")
@@ -102,9 +125,9 @@ func (g *Group) createLink(ctx context.Context, record *api.Record, markerPath, 
 	if g.client.config.LocalAddress == "" {
 		return errors.New("Config.LocalAddress is empty")
 	}
-	local, timeout := g.client.getNode(g.client.config.LocalAddress), linkTimeout
-	if !local.checkUsable() {
-		return errors.New(newNoAnswerError(local).Message)
+	router, timeout := linkRouter{g.client.getNode(g.client.config.LocalAddress)}, linkTimeout
+	if !router.local.checkUsable() && router.isNodeMissing() {
+		return errors.New(newNoAnswerError(router.local).Message)
 	}
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = min(timeout, time.Until(deadline)/2)
@@ -113,8 +136,11 @@ func (g *Group) createLink(ctx context.Context, record *api.Record, markerPath, 
 	defer cancel()
 	defer progress.Sustain(ctx)()
 	request := &api.LinkRecordRequest{Group: g.name, GroupId: g.id, Offset: record.Offset, Digest: record.Digest, MarkerPath: markerPath}
-	if err := runAttempt(ctx, g.newReplicaRouter(), local, func(ctx context.Context, target *node) error {
+	if err := g.client.retry(ctx, router, func(ctx context.Context, target *node) error {
 		_, err := invoke(ctx, target, readConnection, api.NewLogClient, api.LogClient.LinkRecord, request)
+		if err != nil && hasUnknownOutcome(err) {
+			_ = os.Remove(markerPath + api.LinkSuffix) // If it exists, it may not be synced, and the node replaces no file.
+		}
 		return err
 	}); err != nil {
 		return errors.New(api.AsError(err).Code.Label() + ": " + api.AsError(err).Message)

@@ -70,7 +70,8 @@ type node struct {
 	answerTime   atomic.Int64
 	pingTime     atomic.Int64
 	isPinging    atomic.Bool
-	isSuspected  atomic.Bool
+	// failedPingCount counts the pings since the last answer. The node is suspected if it is positive.
+	failedPingCount atomic.Int64
 	// hasFastUploads belongs to uploadRate.
 	hasFastUploads atomic.Bool
 	// leadershipLossTime is readClock() at the last recordLeadershipLoss, or 0.
@@ -147,18 +148,20 @@ func (n *node) close() {
 
 func (n *node) readClock() int64 { return int64(time.Since(n.creationTime)) }
 
+func (n *node) isSuspected() bool { return n.failedPingCount.Load() > 0 }
+
 // recordAnswer notes that a message arrived from the node.
 func (n *node) recordAnswer() {
 	n.answerTime.Store(n.readClock())
-	if n.isSuspected.Load() {
+	if n.isSuspected() {
 		n.foreignRefusal.Store(nil)
-		n.isSuspected.Store(false)
+		n.failedPingCount.Store(0)
 	}
 }
 
 // checkUsable reports whether a new attempt may go to the node. It pings a
 // suspected node, so that the suspicion ends once the node is back.
-func (n *node) checkUsable() bool { return !n.isSuspected.Load() || n.checkLiveness() }
+func (n *node) checkUsable() bool { return !n.isSuspected() || n.checkLiveness() }
 
 // checkLiveness starts a ping if the node has been silent, and reports whether
 // the node is unsuspected so far. It does not block.
@@ -169,7 +172,7 @@ func (n *node) checkLiveness() bool {
 		n.pingTime.Store(now)
 		go n.ping(now)
 	}
-	return !n.isSuspected.Load()
+	return !n.isSuspected()
 }
 
 func (n *node) ping(startTime int64) {
@@ -184,7 +187,7 @@ func (n *node) ping(startTime int64) {
 	switch status.Code(err) {
 	case codes.Unavailable, codes.DeadlineExceeded, codes.Canceled:
 		if n.answerTime.Load() < startTime {
-			n.isSuspected.Store(true)
+			n.failedPingCount.Add(1)
 			n.recordLeadershipLoss()
 			n.recheckConnections()
 		}

@@ -62,7 +62,7 @@ func (n *node) reachesWrongNode(ctx context.Context, index int) bool {
 		return status.ClusterId == 0 || (n.isAdvertised.Load() && status.Address != n.address)
 	case api.GetCode(err) == api.Code_CODE_TIMEOUT:
 		// The probe may wait behind payloads, whereas a ping has its own connection.
-		return n.isSuspected.Load() && n.answerTime.Load() < startTime
+		return n.isSuspected() && n.answerTime.Load() < startTime
 	}
 	return isFromForeignNode(err) || api.GetCode(err) == api.Code_CODE_UNAVAILABLE
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -73,6 +74,9 @@ func (l *logService) LinkRecord(ctx context.Context, request *api.LinkRecordRequ
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "node %s finds no marker_path %.300q below its --export-dir; is it on another machine?", l.address, request.MarkerPath)
 	}
 	defer directory.Close()
+	if isLinkProtected(directory, marker) {
+		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "directory %.300q has the sticky bit, so the caller could neither rename nor remove a link to a file of node %s", directoryPath, l.address)
+	}
 	err = payload.Export(ctx, directory, marker+api.LinkSuffix)
 	if checkMarker(directory, marker) != nil { // The caller has returned, and cannot remove a late link.
 		_, err = unix.Unlinkat(int(directory.Fd()), marker+api.LinkSuffix, 0), errors.New("the marker was removed")
@@ -87,7 +91,7 @@ func (l *logService) LinkRecord(ctx context.Context, request *api.LinkRecordRequ
 	case errors.Is(err, unix.EXDEV):
 		return nil, api.Refusedf(api.Code_CODE_INVALID_ARGUMENT, "directory %.300q is on another volume than the side files of node %s", directoryPath, l.address)
 	default:
-		return nil, api.Unknownf(api.Code_CODE_UNAVAILABLE, "link into directory %.300q on node %s: %v", directoryPath, l.address, err)
+		return nil, api.Unknownf(api.Code_CODE_INTERNAL, "link into directory %.300q on node %s: %v", directoryPath, l.address, err)
 	}
 }
 
@@ -111,4 +115,12 @@ func (l *logService) openLinkDirectory(path, marker string) (*os.File, error) {
 
 func checkMarker(directory *os.File, marker string) error {
 	return unix.Fstatat(int(directory.Fd()), marker, &unix.Stat_t{}, unix.AT_SYMLINK_NOFOLLOW)
+}
+
+// isLinkProtected reports whether the sticky bit of directory protects this process's files from the owner of marker.
+func isLinkProtected(directory *os.File, marker string) bool {
+	var directoryStat, markerStat unix.Stat_t
+	return unix.Fstat(int(directory.Fd()), &directoryStat) == nil && directoryStat.Mode&unix.S_ISVTX != 0 &&
+		unix.Fstatat(int(directory.Fd()), marker, &markerStat, unix.AT_SYMLINK_NOFOLLOW) == nil &&
+		!slices.Contains([]uint32{0, directoryStat.Uid, uint32(os.Geteuid())}, markerStat.Uid)
 }

@@ -20,7 +20,7 @@ the client downloads into the marker and links that to the target.
 | Protection from recycling | The link count and the missing write permission | The link count alone: a consumer that opens its link and removes it leaves a count of 1, and the file is then shortened or filled with another group's payload under its descriptor. A flag in memory is lost at a restart, and a stored flag is a new format. |
 | Verification | None for a file's first link; a full read for later ones | Always reading costs 1 byte per imported byte, against a target of 0.1. Never reading passes one consumer's alteration to the next. |
 | A repeated call | The client hashes the existing file | Comparing inodes on the node does not cover a copy, a repaired file or a truncated record. |
-| Failures | One attempt of at most 5 s, then a copy with the reason | Retrying the link makes the consumer as unavailable as its local node. A list of codes that allow a copy adds nothing: the download repeats any error that concerns the record. |
+| Failures | Attempts for up to 20 s while the node is overloaded or unavailable, but none after 15 failed pings in a row; then a copy with the reason | One attempt that a single failed ping ended: a host without CPU time then copied, which doubles its I/O. Retrying without a limit makes the consumer as unavailable as its local node. A list of codes that allow a copy adds nothing: the download repeats any error that concerns the record. |
 
 A consumer shares the inode, so it can also remove the read permission. That now counts as damage, and the repair replaces the file.
 

@@ -17,6 +17,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -172,6 +175,63 @@ func TestLinkFallsBackToACopy(t *testing.T) {
 		require.NoError(t, err)
 		requireMethod(t, openLinkGroup(t, c.Addresses(), node.Address), record, c.getPath(3, "a"), client.MethodCopied, "not_found")
 	})
+}
+
+// The first attempt is refused, the answer to the second is lost, and the third waits until 3 pings have failed.
+func TestLinkWaitsForASlowLocalNode(t *testing.T) {
+	devtest.RunInParallel(t)
+	c := startLinkCluster(t, devcluster.Config{})
+	record := appendLinkRecord(t, c.groups[0], clitest.GenerateData(1, clitest.SideloadedBytes))
+	var attemptCount, failedPingCount atomic.Int64
+	hasFailedPings := make(chan struct{})
+	group := openLinkGroup(t, c.Addresses(), c.Nodes[0].Address, grpc.WithChainUnaryInterceptor(
+		func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			if _, isPing := request.(*grpc_health_v1.HealthCheckRequest); isPing && attemptCount.Load() > 0 && failedPingCount.Load() < 3 {
+				if failedPingCount.Add(1) == 3 {
+					close(hasFailedPings)
+				}
+				return status.Error(codes.DeadlineExceeded, "injected timeout")
+			}
+			if _, isLink := request.(*api.LinkRecordRequest); isLink {
+				switch attemptCount.Add(1) {
+				case 1:
+					return api.Refusedf(api.Code_CODE_OVERLOADED, "injected overload")
+				case 2:
+					_ = invoke(ctx, method, request, response, conn, options...)
+					return api.Unknownf(api.Code_CODE_UNAVAILABLE, "injected loss of the answer")
+				}
+				select {
+				case <-hasFailedPings:
+				case <-ctx.Done():
+				}
+			}
+			return invoke(ctx, method, request, response, conn, options...)
+		}))
+	requireMethod(t, group, record, c.getPath(0, "a"), client.MethodLinked, "^$")
+	require.EqualValues(t, 3, failedPingCount.Load())
+}
+
+func TestLinkIsRefusedIfTheStickyBitProtectsIt(t *testing.T) {
+	devtest.RunInParallel(t)
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give the marker to another user")
+	}
+	c := startLinkCluster(t, devcluster.Config{})
+	record := appendLinkRecord(t, c.groups[0], clitest.GenerateData(1, clitest.SideloadedBytes))
+	require.NoError(t, os.Chmod(c.exportDirectories[0], os.ModeSticky|0o777))
+	requireMethod(t, c.groups[0], record, c.getPath(0, "same-user"), client.MethodLinked, "^$")
+	const otherUserID = 65534
+	stub := api.NewLogClient(devtest.Dial(t, c.Nodes[0].Address))
+	group := openLinkGroup(t, c.Addresses(), c.Nodes[0].Address, interceptLink(func(request *api.LinkRecordRequest) error {
+		if err := os.Chown(request.MarkerPath, otherUserID, -1); err != nil {
+			t.Skipf("user %d is not mapped: %v", otherUserID, err)
+		}
+		_, err := stub.LinkRecord(t.Context(), request)
+		return err
+	}))
+	requireMethod(t, group, record, c.getPath(0, "other-user"), client.MethodCopied, "sticky bit")
+	require.NoError(t, os.Chown(c.exportDirectories[0], otherUserID, -1))
+	requireMethod(t, group, record, c.getPath(0, "directory-owner"), client.MethodLinked, "^$")
 }
 
 func TestLinkCopiesFromAnEarlierRelease(t *testing.T) {
