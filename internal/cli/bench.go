@@ -175,6 +175,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.Float64Var(&c.ReadBackShare, "read-back-share", c.ReadBackShare, "fraction of imports to read back under load")
 	flags.IntVar(&c.ConsumerCount, "consumers", 0, "number of readers that each download every import")
 	flags.IntVar(&c.SlowConsumerCount, "slow-consumers", 0, "number of readers per client that each download one import at a time at 8 MiB/s")
+	flags.StringVar(&c.NodeConsumers, "node-consumers", "", "`method` by which a consumer for each node saves its imports as files: link or download")
 	flags.Float64Var(&c.LeaderReadRate, "leader-read-rate", 0, "linearizable reads of a group's last record per second")
 	flags.DurationVar(&c.Retention, "retention", c.Retention, "time for which a replicated import is kept")
 }
@@ -182,7 +183,7 @@ func addWorkloadFlags(flags *pflag.FlagSet, c *bench.Config) {
 func addBenchClusterFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.IntVar(&c.NodeCount, "nodes", c.NodeCount, "number of local nodes")
 	flags.StringVar(&c.Binary, "server-binary", "", "sidelog executable of the local nodes (default: this one)")
-	flags.StringVar(&c.Directory, "dir", "", "parent of the local nodes' temporary directory (default: the system's)")
+	flags.StringVar(&c.Directory, "dir", "", "parent of the temporary directory of local nodes and node consumers (default: the system's)")
 	flags.BoolVar(&c.GenerateTLS, "tls", false, "secure the local nodes and the client with temporary certificates")
 	flags.Func("serve-arg", "extra `argument` of each local node; repeatable", func(argument string) error {
 		c.ServeArgs = append(c.ServeArgs, argument)

@@ -16,6 +16,9 @@ from --client-index, and clocks that agree to well within a second.
 --mixed sends three log-uniform size classes: small writes of 64 B to 4 KiB, 200
 medium records/s of up to 1 MiB, and imports of up to 64 MiB.
 
+--node-consumers measures a database on the nodes' machine. With --addr, it links only
+if --dir is below every node's --export-dir, and otherwise downloads.
+
 --link-rate needs Linux, ip, tc and permission to create user namespaces. Delay and
 loss also need /dev/net/tun, and can add 1 ms to each hop. The host's network is
 unchanged.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -38,6 +39,10 @@ type Checks struct {
 	// UnreplicatedImportCount is the number of acknowledged imports that did not
 	// reach every healthy replica in time. They are not goodput.
 	UnreplicatedImportCount int64 `json:"unreplicated_import_count"`
+	// LinkCount and CopyCount are the files that node consumers saved. CopyReason is that of the first copy.
+	LinkCount  int64  `json:"link_count,omitempty"`
+	CopyCount  int64  `json:"copy_count,omitempty"`
+	CopyReason string `json:"copy_reason,omitempty"`
 
 	// The results of the cluster's verify.
 	ReplicaCount            uint64 `json:"replica_count"`
@@ -57,6 +62,7 @@ func (c *Checks) add(other Checks) {
 	c.ReadErrorCount += other.ReadErrorCount
 	c.TruncationCount += other.TruncationCount
 	c.UnreplicatedImportCount += other.UnreplicatedImportCount
+	c.LinkCount, c.CopyCount, c.CopyReason = c.LinkCount+other.LinkCount, c.CopyCount+other.CopyCount, cmp.Or(c.CopyReason, other.CopyReason)
 	c.ReplicaCount += other.ReplicaCount
 	c.UnreachableReplicaCount += other.UnreachableReplicaCount
 	// An orphan belongs to no group, so every client's verify finds the same ones.

@@ -28,6 +28,9 @@ type Config struct {
 	ConsumerCount int `json:"consumers"`
 	// SlowConsumerCount is the number of readers that each download one import at a time, slowly.
 	SlowConsumerCount int `json:"slow_consumers"`
+	// NodeConsumers, if set, is how a consumer for each node saves that node's imports: ConsumersLink or ConsumersDownload.
+	// An import then counts as replicated once the consumers have it.
+	NodeConsumers string `json:"node_consumers,omitempty"`
 	// LeaderReadRate is the linearizable reads of a group's last record per second.
 	LeaderReadRate float64 `json:"leader_read_rate"`
 	// BatchRecordBytes, if positive, sends each import as one inline batch of records of this size.
@@ -67,7 +70,7 @@ type Config struct {
 	NodeCount int `json:"-"`
 	// Binary is the sidelog executable. The default is the running one.
 	Binary string `json:"-"`
-	// Directory is the parent of the temporary data directory.
+	// Directory is the parent of the temporary directory, which holds the local nodes and the node consumers' files.
 	Directory string `json:"-"`
 	// GenerateTLS secures the nodes and the client with temporary certificates.
 	GenerateTLS bool `json:"-"`
@@ -115,6 +118,11 @@ func (c Config) Validate() error {
 	require(c.FiveReplicaShare >= 0 && c.FiveReplicaShare <= 1, "five-replica share %g is not in [0, 1]", c.FiveReplicaShare)
 	require(c.ReadBackShare >= 0 && c.ReadBackShare <= 1, "read-back share %g is not in [0, 1]", c.ReadBackShare)
 	require(min(c.ConsumerCount, c.SlowConsumerCount) >= 0, "consumer count %d or slow consumer count %d is negative", c.ConsumerCount, c.SlowConsumerCount)
+	if c.NodeConsumers != "" {
+		require(c.NodeConsumers == ConsumersLink || c.NodeConsumers == ConsumersDownload, "node consumers %q is neither link nor download", c.NodeConsumers)
+		require(c.BatchRecordBytes == 0 && c.ClientCount <= 1 && !c.HasEmulatedLinks() && c.SmallOnly > 0,
+			"node consumers need imports of whole files, one client, no link rate and a small-only phase")
+	}
 	require(c.LeaderReadRate >= 0 && c.LeaderReadRate <= 1e6, "leader read rate %g is not in [0, 1e6]", c.LeaderReadRate)
 	require(c.BatchRecordBytes == 0 || c.BatchRecordBytes >= api.MaxBatchBytes/api.MaxBatchRecords && c.MaxImportBytes <= api.MaxBatchBytes,
 		"batches need a record size of at least %d bytes and a maximum import size of at most %d, not %d and %d",

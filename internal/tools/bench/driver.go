@@ -39,6 +39,8 @@ type driver struct {
 	consumerSlots []chan struct{}
 	// slowConsumerSlots holds one element per busy slow consumer.
 	slowConsumerSlots chan struct{}
+	// nodeConsumers is indexed by the node's address.
+	nodeConsumers map[string]*nodeConsumer
 	// appendContext is shared by the small writes of one second, since a timer
 	// for each would cost more than the write.
 	appendContext atomic.Pointer[context.Context]
@@ -55,7 +57,7 @@ type group struct {
 
 func newDriver(config Config, c *client.Client) *driver {
 	d := &driver{config: config, client: c, namePrefix: fmt.Sprintf("%s-%s-", config.GroupPrefix, strings.ToLower(rand.Text()[:8]))}
-	d.slowConsumerSlots = make(chan struct{}, config.SlowConsumerCount)
+	d.slowConsumerSlots, d.nodeConsumers = make(chan struct{}, config.SlowConsumerCount), map[string]*nodeConsumer{}
 	for range config.ConsumerCount {
 		d.consumerSlots = append(d.consumerSlots, make(chan struct{}, consumerConcurrency))
 	}

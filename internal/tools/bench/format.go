@@ -28,6 +28,15 @@ func (r *Report) FormatRows() [][]any {
 		add("  time of one", "p50 %v, p99 %v, max %v; oldest unfinished %v", r.ImportP50, r.ImportP99, r.ImportMax, r.UnfinishedImportMax)
 		add("  last replica", "p99 %v after the acknowledgement", r.ReplicaLagP99)
 	}
+	if r.Config.NodeConsumers != "" {
+		const ioFormat = "%.2f written, %.2f sent, %.2f read"
+		add("Node consumers", "%d links, %d copies; the goodput and the last replica include them", r.Checks.LinkCount, r.Checks.CopyCount)
+		add("  per imported byte", ioFormat+" by this machine", r.ImportIO.Written, r.ImportIO.Sent, r.ImportIO.Read)
+		add("  with small writes", ioFormat, r.MaxImportIO.Written, r.MaxImportIO.Sent, r.MaxImportIO.Read)
+	}
+	if r.Config.NodeConsumers == ConsumersLink && r.Checks.CopyCount > 0 {
+		add("  first copy", "%s", r.Checks.CopyReason)
+	}
 	if r.Config.MediumRate > 0 {
 		add("Medium records", "%.0f MiB/s, p50 %v, p99 %v, max %v, %d failed", r.MediumMiBPerSecond, r.MediumP50, r.MediumP99, r.MediumMax, r.MediumErrorCount)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -75,8 +76,11 @@ func (d *driver) Import(ctx context.Context, payload *workload.Import) error {
 	setStoredBytes(payload.SizeBytes)
 	g.addImport(offsets.to-1, releaseSpace)
 	d.tasks.Go(func() {
-		defer g.removeHold(source.getHold())
 		d.followImport(ctx, g, payload, offsets)
+		for _, consumer := range d.nodeConsumers {
+			_ = os.Remove(consumer.getPath(g, offsets.from)) // Only the replicas' consumers have it.
+		}
+		g.removeHold(source.getHold())
 	})
 	return nil
 }
@@ -133,14 +137,16 @@ func (d *driver) followImport(ctx context.Context, g *group, payload *workload.I
 	}
 	payload.RecordReplicaLag(startTime, endTime)
 	retainedUntil := time.Now().Add(d.config.Retention)
-	if isSelected(int(payload.ID), d.config.ReadBackShare) {
+	if isReadBack := isSelected(int(payload.ID), d.config.ReadBackShare); isReadBack && d.config.NodeConsumers != "" {
+		d.checks.recordError(g, d.checkSavedFile(g, offsets.from, payload.SizeBytes))
+	} else if isReadBack {
 		_ = d.downloadImport(ctx, g, offsets) // It has recorded the error.
 	}
 	workload.SleepUntil(ctx, retainedUntil)
 }
 
 // waitForReplicas waits until a majority and all healthy replicas hold the
-// record at offset. It returns when each of them did, or nil after a timeout.
+// record at offset, and their node consumers too. It returns when each of them did, or nil after a timeout.
 // A replica's log holds a reference only if its payload is synced there (I4),
 // so a follower read is proof.
 func (d *driver) waitForReplicas(ctx context.Context, g *group, offset uint64) []time.Time {
@@ -158,7 +164,7 @@ func (d *driver) waitForReplicas(ctx context.Context, g *group, offset uint64) [
 		var reads sync.WaitGroup
 		for _, address := range listPending(replicas) {
 			reads.Go(func() {
-				if hasRecord(ctx, g, address, offset) {
+				if hasRecord(ctx, g, address, offset) && d.saveOnNode(ctx, g, address, offset) {
 					mutex.Lock()
 					defer mutex.Unlock()
 					readTimes[address] = time.Now()

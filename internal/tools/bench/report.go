@@ -16,6 +16,9 @@ type Measurements struct {
 	Fault             *FaultReport `json:"fault,omitempty"`
 	// PeakImportBytes is the most that imports occupied on all replicas together.
 	PeakImportBytes int64 `json:"peak_import_bytes"`
+	// SmallOnlyIO and WindowIO are per second, and measured only with node consumers.
+	SmallOnlyIO MachineIO `json:"raw_small_only_io,omitzero"`
+	WindowIO    MachineIO `json:"raw_window_io,omitzero"`
 	// SustainedDiskMiBPerSecond is the result of Config.SustainedProbe.
 	SustainedDiskMiBPerSecond float64           `json:"sustained_disk_mib_per_s,omitempty"`
 	Reads                     Reads             `json:"raw_reads"`
@@ -67,6 +70,9 @@ type Report struct {
 	ClientCPUMicroseconds float64 `json:"client_cpu_us_per_write"`
 	// NodeCPUSecondsPerGiB is the CPU time of all nodes together per GiB that imports sent. It includes the work for small writes.
 	NodeCPUSecondsPerGiB float64 `json:"node_cpu_s_per_gib"`
+	// ImportIO is WindowIO less SmallOnlyIO per imported byte. MaxImportIO subtracts nothing.
+	ImportIO    MachineIO `json:"io_per_imported_byte,omitzero"`
+	MaxImportIO MachineIO `json:"io_per_imported_byte_upper_bound,omitzero"`
 	// FailedNodes lists the nodes that were down or restarted during the load.
 	FailedNodes []string `json:"failed_nodes"`
 	// SmallOnly covers the phase before the imports start.
@@ -120,6 +126,8 @@ func NewReport(m Measurements) *Report {
 	}
 	if r.SentMiBPerSecond > 0 {
 		r.NodeCPUSecondsPerGiB = 1024 * cluster.CPUSeconds / window.GetSeconds() / r.SentMiBPerSecond
+		bytesPerSecond := r.SentMiBPerSecond * workload.Mebibyte
+		r.ImportIO, r.MaxImportIO = m.WindowIO.computeRatio(m.SmallOnlyIO, bytesPerSecond), m.WindowIO.computeRatio(MachineIO{}, bytesPerSecond)
 	}
 	if m.Fault != nil {
 		m.Fault.summarize(m.Seconds, window)

@@ -100,6 +100,10 @@ func measureLocalCluster(ctx context.Context, config Config, directory string) (
 		}
 		config.ServeArgs = append([]string{"--cert-dir", certDirectory}, config.ServeArgs...)
 	}
+	if config.Directory = directory; config.NodeConsumers == ConsumersLink {
+		config.Directory = filepath.Join(directory, "export")
+		config.ServeArgs = append([]string{"--export-dir", config.Directory}, config.ServeArgs...)
+	}
 	config.logProgress("starting %d nodes", config.NodeCount)
 	cluster, err := devcluster.Start(ctx, devcluster.Config{
 		Binary: config.Binary, Directory: directory, NodeCount: config.NodeCount, ExtraArgs: config.ServeArgs,
@@ -183,6 +187,21 @@ func measureCluster(ctx context.Context, config Config, cluster *devcluster.Clus
 			return nil, err
 		}
 	}
+	if config.NodeConsumers != "" {
+		var directory string
+		if directory, err = localfile.CreateTemporaryDirectory(config.Directory, "sidelog-consumers-"); err != nil {
+			return nil, fmt.Errorf("create the node consumers' directory: %w", err)
+		}
+		defer func() {
+			for _, consumer := range d.nodeConsumers {
+				consumer.client.Close()
+			}
+			err = errors.Join(err, os.RemoveAll(directory))
+		}()
+		if err := d.startNodeConsumers(ctx, directory); err != nil {
+			return nil, err
+		}
+	}
 	if err := d.runLoad(ctx, cluster, measurements); err != nil {
 		return nil, err
 	}
@@ -230,6 +249,12 @@ func (d *driver) runLoad(ctx context.Context, cluster *devcluster.Cluster, measu
 	var faultErr error
 	observers.Go(func() { d.monitor.run(loadContext, start) })
 	observers.Go(func() { measurements.ClientCPUCores = measureOwnCPU(loadContext, start, window) })
+	if d.config.NodeConsumers != "" {
+		observers.Go(func() {
+			measurements.SmallOnlyIO = measureMachineIO(loadContext, start, d.config.GetSmallOnlySpan())
+			measurements.WindowIO = measureMachineIO(loadContext, start, window)
+		})
+	}
 	if d.config.Fault.Kind != "" {
 		observers.Go(func() {
 			if measurements.Fault, faultErr = d.runFault(ctx, cluster, generator, start); faultErr != nil {

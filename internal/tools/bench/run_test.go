@@ -50,6 +50,28 @@ func extendUntilPositive(t *testing.T, duration time.Duration, runBenchmark func
 	}
 }
 
+func TestNodeConsumersSaveEveryImport(t *testing.T) {
+	for _, method := range []string{ConsumersLink, ConsumersDownload} {
+		t.Run(method, func(t *testing.T) {
+			extendUntilPositive(t, 2*time.Second, func(duration time.Duration) map[string]float64 {
+				config := newLightConfig(t)
+				config.NodeConsumers, config.Duration, config.MinImportBytes = method, duration, 512<<10
+				report, err := Run(t.Context(), config)
+				require.NoError(t, err)
+				require.Empty(t, report.Checks.Errors)
+				requireEmptyDirectory(t, config.Directory)
+				savedCount, otherCount := report.Checks.LinkCount, report.Checks.CopyCount
+				if method == ConsumersDownload {
+					savedCount, otherCount = otherCount, savedCount
+				}
+				require.Zero(t, otherCount, report.Checks.CopyReason)
+				require.GreaterOrEqual(t, savedCount*config.MaxImportBytes, report.Seconds.Sum(config.GetWindow()).ReplicaBytes)
+				return map[string]float64{"files": float64(savedCount), "goodput": report.ImportMiBPerSecond}
+			})
+		})
+	}
+}
+
 func TestRunSurvivesFaults(t *testing.T) {
 	for name, fault := range map[string]FaultConfig{
 		"kill of a leader":        {Kind: FaultKill},
