@@ -26,6 +26,8 @@ const (
 type driver struct {
 	config Config
 	client *client.Client
+	// clusterVersion is that at the start.
+	clusterVersion uint32
 	// namePrefix is unique to this run and client.
 	namePrefix string
 	// groups holds this client's groups, hottest first.

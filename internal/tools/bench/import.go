@@ -12,6 +12,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/tools/bench/workload"
 )
 
@@ -37,9 +38,28 @@ func (s heldSource) recordProgress(_ int, sentBytes int64) {
 	}
 }
 
+// progressReader calls onProgress, unless it is nil, as client.Import does.
+type progressReader struct {
+	workload.Record
+	onProgress func(int, int64)
+}
+
+func (r progressReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	count, err := r.Record.ReadAt(buffer, offset)
+	if r.onProgress != nil {
+		r.onProgress(0, offset+int64(count))
+	}
+	return count, err
+}
+
 // importRecord sends record as `sidelog import` sends a file. Its name is random, so no run repeats another's.
 func (d *driver) importRecord(ctx context.Context, g *group, record workload.Record, onProgress func(int, int64)) (offsetRange, error) {
 	g.possibleCount.Add(1)
+	if d.clusterVersion < pb.ClusterVersion5 { // Import would wait for an upgrade. The earlier releases' benchmarks uploaded too.
+		result, err := g.Upload(ctx, progressReader{record, onProgress}, record.SizeBytes)
+		d.checks.recordError(g, g.recordAppend(result.Offset, record.ID, err))
+		return offsetRange{result.Offset, result.Offset + 1}, err
+	}
 	file := client.ImportFile{Group: g.Group, Name: rand.Text(), Source: record, SizeBytes: record.SizeBytes}
 	results, err := d.client.Import(ctx, []client.ImportFile{file}, client.ImportOptions{JobID: "bench", OnProgress: onProgress})
 	var offset uint64

@@ -167,6 +167,7 @@ func measureCluster(ctx context.Context, config Config, cluster *devcluster.Clus
 	}
 	d, nodes := newDriver(config, c), listCurrentNodes(status)
 	d.budget, d.monitor = newDiskBudget(config, nodes, cluster != nil), newMonitor(c, config.GetWindow(), nodes, config.ClientCount)
+	d.clusterVersion = status.ClusterVersion
 	d.monitor.setDegradedNodes(config.DegradedAddresses)
 	if cluster == nil {
 		defer func() {
