@@ -52,7 +52,7 @@ func (b *appendBatcher) addAppend(request *replica.Append) {
 	isPaced, index := b.pacer.AddWrites(int(request.Batch.RecordCount)), b.workers.getIndex(request.Target.GroupID)
 	b.mutex.Lock()
 	isFirst := b.heldBytes == 0
-	b.held[index], b.heldBytes = append(b.held[index], task{append: request}), b.heldBytes+len(request.Batch.Frames)
+	b.held[index], b.heldBytes = append(b.held[index], task{append: request}), b.heldBytes+len(request.Batch.Records)
 	isDue := !isPaced || b.heldBytes >= maxHeldBytes || isFirst && b.unansweredCount.Load() < minPacedAppendCount
 	if isFirst && !isDue {
 		b.timer.Reset(wakeup.GetTickDelay(appendPeriod, appendLead))

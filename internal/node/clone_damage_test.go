@@ -16,7 +16,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
-	"github.com/milvale/sidelog/internal/replica/logmerge"
+	"github.com/milvale/sidelog/internal/recovery/logmerge"
 	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
@@ -36,7 +36,7 @@ func TestCloneReplacesEntryThatCannotBeApplied(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g := c.createGroup()
 		g.appendRecords([]byte("applied"))
-		batch := addUnknownField(&pb.Batch{RecordCount: 1, Frames: pb.AppendRecordFrame(nil, nil, nil)})
+		batch := addUnknownField(&pb.Batch{RecordCount: 1, Records: pb.AppendRecord(nil, nil, nil)})
 		g.injectEntry(encodeEntry(t, &pb.Entry{Batches: []*pb.Batch{batch}}), c.nodes...)
 		g.requireHalted(c.nodes[0], "Batch has a field")
 		clone, report := g.mergeCopies()

@@ -13,8 +13,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/recovery/logmerge"
 	"github.com/milvale/sidelog/internal/replica"
-	"github.com/milvale/sidelog/internal/replica/logmerge"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/identity"
@@ -53,7 +53,7 @@ func (s *copyService) SalvageFormerStores(ctx context.Context) (groups []*pb.Des
 	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
 	err = s.formerStores.useSalvageSummary(ctx, func(salvage logstore.SalvageSummary) error {
-		for groupID, salvaged := range salvage.GetCopies() {
+		for groupID, salvaged := range salvage.GetSourceLogs() {
 			if groupID != replica.MetaGroupID {
 				groups = append(groups, cmp.Or(salvaged.Group.CloneVT(), pb.NewUnnamedDescriptor(groupID, s.formerStores.FormerStoreIDs()[0])))
 			}
@@ -71,12 +71,12 @@ func (s *copyService) SalvageFormerStores(ctx context.Context) (groups []*pb.Des
 }
 
 // ReadCopy answers the clone of a peer.
-func (n *Node) ReadCopy(ctx context.Context, request *pb.CopyRequest) (response *pb.CopyResponse, err error) {
+func (n *Node) ReadCopy(ctx context.Context, request *pb.SourceRequest) (response *pb.SourceResponse, err error) {
 	ctx, cancel := n.bindContext(ctx)
 	defer cancel()
 	if request.GetCheckTables() {
 		damagedTables, err := n.checkTables(ctx, true)
-		return &pb.CopyResponse{DamagedTableCount: uint64(len(damagedTables))}, err
+		return &pb.SourceResponse{DamagedTableCount: uint64(len(damagedTables))}, err
 	}
 	err = n.reader.readStore(func() (err error) {
 		response, err = n.readCopy(ctx, request)
@@ -85,37 +85,37 @@ func (n *Node) ReadCopy(ctx context.Context, request *pb.CopyRequest) (response 
 	return response, err
 }
 
-func (s *copyService) readCopy(ctx context.Context, request *pb.CopyRequest) (response *pb.CopyResponse, err error) {
-	groupID, response := request.GetGroupId(), pb.NewCopyResponse()
+func (s *copyService) readCopy(ctx context.Context, request *pb.SourceRequest) (response *pb.SourceResponse, err error) {
+	groupID, response := request.GetGroupId(), pb.NewSourceResponse()
 	switch part := request.GetPart().(type) {
-	case *pb.CopyRequest_EntriesAfterIndex:
+	case *pb.SourceRequest_EntriesAfterIndex:
 		err = errors.Join(s.store.ReadEntryPage(groupID, part.EntriesAfterIndex, response),
 			s.formerStores.useSalvage(ctx, func(salvage *logstore.Salvage) error {
 				return salvage.ReadEntryPage(groupID, part.EntriesAfterIndex, response)
 			}))
-	case *pb.CopyRequest_KeysAfterSequence:
+	case *pb.SourceRequest_KeysAfterSequence:
 		err = errors.Join(s.store.ReadKeyPage(groupID, part.KeysAfterSequence, response),
 			s.formerStores.useSalvage(ctx, func(salvage *logstore.Salvage) error {
 				return salvage.ReadKeyPage(groupID, part.KeysAfterSequence, response)
 			}))
-	case *pb.CopyRequest_Chunk_:
+	case *pb.SourceRequest_Chunk_:
 		err = s.files.ScheduleRead(ctx, scheduler.ClassCatchUp, sidestore.ChunkBytes, func() (err error) {
 			name := sidestore.FileName{GroupID: groupID, Index: part.Chunk.GetIndex(), Term: part.Chunk.GetTerm()}
 			response.Chunk, err = s.readUncheckedChunk(name, int64(part.Chunk.GetChunkIndex()))
 			return err
 		})
 	default:
-		response.Copy, err = s.describeCopy(ctx, groupID)
+		response.Log, err = s.describeSource(ctx, groupID)
 	}
 	return response, err
 }
 
-// describeCopy returns nil if the node holds nothing of the group.
-func (s *copyService) describeCopy(ctx context.Context, groupID uint64) (*pb.LogCopy, error) {
+// describeSource returns nil if the node holds nothing of the group.
+func (s *copyService) describeSource(ctx context.Context, groupID uint64) (*pb.SourceLog, error) {
 	workerCtx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
-	described, err := callWorker(workerCtx, s.workers.getWorker(groupID), func(set *replica.Set, done func(*pb.LogCopy, *api.Error)) {
-		set.DescribeCopy(groupID, done)
+	described, err := callWorker(workerCtx, s.workers.getWorker(groupID), func(set *replica.Set, done func(*pb.SourceLog, *api.Error)) {
+		set.DescribeSource(groupID, done)
 	})
 	if err != nil && workerCtx.Err() != nil && ctx.Err() == nil {
 		return nil, api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s has not completed the pending writes of group %d within %s", s.address, groupID, describeTimeout)
@@ -123,8 +123,8 @@ func (s *copyService) describeCopy(ctx context.Context, groupID uint64) (*pb.Log
 		return nil, err
 	}
 	err = s.formerStores.useSalvage(ctx, func(salvage *logstore.Salvage) error {
-		if salvaged := salvage.GetCopies()[groupID]; salvaged != nil {
-			described = cmp.Or(described, &pb.LogCopy{})
+		if salvaged := salvage.GetSourceLogs()[groupID]; salvaged != nil {
+			described = cmp.Or(described, &pb.SourceLog{})
 			described.Merge(salvaged)
 		}
 		return nil

@@ -19,7 +19,7 @@ func TestReadWithoutResourcesFailsTheSalvage(t *testing.T) {
 		n.restart() // The replay of the WAL creates a table.
 		require.NoError(t, n.directory.MarkLost())
 		n.restart()
-		request := &pb.CopyRequest{GroupId: g.id, Part: &pb.CopyRequest_EntriesAfterIndex{}}
+		request := &pb.SourceRequest{GroupId: g.id, Part: &pb.SourceRequest_EntriesAfterIndex{}}
 		for _, pattern := range []string{"lost-*/segment-*", "lost-*/*.log", "lost-*/*.sst"} {
 			n.setDiskFault(faultfs.OperationRead, pattern, "EMFILE")
 			_, err := n.SalvageFormerStores(t.Context())

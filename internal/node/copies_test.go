@@ -17,13 +17,13 @@ func TestSalvageWithoutSpaceFailsAndCanBeRepeated(t *testing.T) {
 		n.restart()
 		for _, pattern := range []string{"salvage/db/*", "salvage/db/*.log"} {
 			n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationWrite}, PathPattern: pattern, Error: faultfs.ENOSPC}}})
-			_, err := n.ReadCopy(t.Context(), &pb.CopyRequest{GroupId: g.id})
+			_, err := n.ReadCopy(t.Context(), &pb.SourceRequest{GroupId: g.id})
 			require.ErrorContains(t, err, "no space", pattern)
 		}
 		n.setFaults(faultfs.Faults{})
-		response, err := n.ReadCopy(t.Context(), &pb.CopyRequest{GroupId: g.id})
+		response, err := n.ReadCopy(t.Context(), &pb.SourceRequest{GroupId: g.id})
 		require.NoError(t, err)
-		require.Equal(t, g.id, response.Copy.Group.GroupId)
+		require.Equal(t, g.id, response.Log.Group.GroupId)
 	})
 }
 
@@ -40,7 +40,7 @@ func TestListingTheGroupsOfALostStoreNeedsNoIndex(t *testing.T) {
 
 		// A later recovery still builds the index.
 		n.setFaults(faultfs.Faults{})
-		response, err := n.ReadCopy(t.Context(), &pb.CopyRequest{GroupId: g.id, Part: &pb.CopyRequest_EntriesAfterIndex{}})
+		response, err := n.ReadCopy(t.Context(), &pb.SourceRequest{GroupId: g.id, Part: &pb.SourceRequest_EntriesAfterIndex{}})
 		require.NoError(t, err)
 		require.NotEmpty(t, response.Entries)
 

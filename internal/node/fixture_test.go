@@ -28,7 +28,7 @@ const (
 	// Commit 99022a9 wrote format1FixturePath.
 	format1FixturePath = "testdata/format1.zip"
 	// Three processes of commit e5d310c wrote format2FixturePath, and were killed. The records before
-	// the snapshot are in a rewritten segment, and all later changes are in frames after the checkpoint.
+	// the snapshot are in a rewritten segment, and all later changes are in transactions after the checkpoint.
 	format2FixturePath = "testdata/format2.zip"
 	// Three processes of commit 9e0eb49 wrote format3FixturePath. They were restarted after the snapshot, and killed at the end.
 	format3FixturePath = "testdata/format3.zip"

@@ -84,7 +84,7 @@ func TestStartWritesNoStoredKeyAgain(t *testing.T) {
 		n.stop()
 		var writtenBytes atomic.Int64
 		n.faults.SetObserver(func(event faultfs.Event) {
-			// A frame without keys is one page.
+			// A transaction without keys is one page.
 			if event.Operation == faultfs.OperationWrite && strings.Contains(event.Path, disk.SegmentPrefix) && event.SizeBytes > 8<<10 {
 				writtenBytes.Add(event.SizeBytes)
 			}

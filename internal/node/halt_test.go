@@ -74,7 +74,7 @@ func TestEntryOfALaterReleaseHaltsOnlyItsGroup(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, other := c.createGroup(), c.createGroup()
 		g.appendRecords([]byte("applied"))
-		batch := addUnknownField(&pb.Batch{RecordCount: 1, Frames: pb.AppendRecordFrame(nil, nil, nil)})
+		batch := addUnknownField(&pb.Batch{RecordCount: 1, Records: pb.AppendRecord(nil, nil, nil)})
 		g.injectEntry(encodeEntry(t, &pb.Entry{Batches: []*pb.Batch{batch}}), c.nodes...)
 		for range 2 {
 			time.Sleep(90 * time.Second) // It includes a retry.

@@ -52,11 +52,11 @@ func (c *testCluster) createGroupOn(voters []*testNode) testGroup {
 	return g
 }
 
-func (n *testNode) crashWithTornFrame() {
+func (n *testNode) crashWithTornTransaction() {
 	n.crashNode()
 	path, content := n.readLastSegment(nil)
-	frames := segmentlog.ListFrames(content)
-	n.overwriteSegment(path, frames[len(frames)-1].End, []byte("the start of a frame"))
+	transactions := segmentlog.ListTransactions(content)
+	n.overwriteSegment(path, transactions[len(transactions)-1].End, []byte("the start of a transaction"))
 }
 
 func (g testGroup) requireLeaderWithin(timeout time.Duration) {
@@ -66,8 +66,8 @@ func (g testGroup) requireLeaderWithin(timeout time.Duration) {
 	require.Less(g.t, time.Since(startTime), timeout)
 }
 
-// The two voters that lack the record form a majority with the one whose frame is altered.
-func TestAlteredLastFrameLosesNoAcknowledgedRecordOfFiveVoters(t *testing.T) {
+// The two voters that lack the record form a majority with the one whose transaction is altered.
+func TestAlteredLastTransactionLosesNoAcknowledgedRecordOfFiveVoters(t *testing.T) {
 	runClusterOfSize(t, 5, func(t *testing.T, c *testCluster) {
 		g := c.createGroupOn(c.nodes)
 		records := g.appendEntries(0, 1)
@@ -89,7 +89,7 @@ func TestAlteredLastFrameLosesNoAcknowledgedRecordOfFiveVoters(t *testing.T) {
 	})
 }
 
-func TestElectionAfterTornFramesOnAllNodesEndsInTime(t *testing.T) {
+func TestElectionAfterTornTransactionsOnAllNodesEndsInTime(t *testing.T) {
 	slow.SkipIfShort(t)
 	for _, test := range []struct {
 		voterCount, startedCount int
@@ -103,7 +103,7 @@ func TestElectionAfterTornFramesOnAllNodesEndsInTime(t *testing.T) {
 				}
 				time.Sleep(time.Second)
 				for _, n := range voters {
-					n.crashWithTornFrame()
+					n.crashWithTornTransaction()
 				}
 				for _, n := range voters[:test.startedCount] {
 					n.start()
@@ -117,13 +117,13 @@ func TestElectionAfterTornFramesOnAllNodesEndsInTime(t *testing.T) {
 	}
 }
 
-func TestFailoverIsNotDelayedByAnEarlierTornFrame(t *testing.T) {
+func TestFailoverIsNotDelayedByAnEarlierTornTransaction(t *testing.T) {
 	for name, isBlocked := range map[string]bool{"idle group": false, "blocked on a payload of an earlier term": true} {
 		t.Run(name, func(t *testing.T) {
 			runClusterOfSize(t, 3, func(t *testing.T, c *testCluster) {
 				g, _ := c.createAppliedGroup(1)
 				restarted := c.nodes[2]
-				restarted.crashWithTornFrame()
+				restarted.crashWithTornTransaction()
 				restarted.faults = faultfs.New(restarted.baseFS, 1)
 				if isBlocked {
 					g.appendRecords(generateData(1, 1<<20))
@@ -144,11 +144,11 @@ func TestFailoverIsNotDelayedByAnEarlierTornFrame(t *testing.T) {
 }
 
 // Only the candidates know that the group has a live quorum.
-func TestVoterWithATornFrameAndAnObsoleteConfigurationVotes(t *testing.T) {
+func TestVoterWithATornTransactionAndAnObsoleteConfigurationVotes(t *testing.T) {
 	runClusterOfSize(t, 4, func(t *testing.T, c *testCluster) {
 		leader, removed, restarted, added := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
 		g, records := c.createAppliedGroup(1)
-		restarted.crashWithTornFrame()
+		restarted.crashWithTornTransaction()
 		g.replaceMember(removed.StoreID(), added)
 		records = append(records, g.appendEntries(1, 2)...)
 		time.Sleep(time.Second)

@@ -31,11 +31,11 @@ func (n *testNode) readLastSegment(record []byte) (path string, content []byte) 
 	return path, content
 }
 
-// listLastBlocks returns the blocks of the last segment from the frame that holds record through the block after the last frame.
+// listLastBlocks returns the blocks of the last segment from the transaction that holds record through the block after the last transaction.
 func (n *testNode) listLastBlocks(record []byte) (blocks []faultfs.BadBlock) {
 	path, content := n.readLastSegment(record)
-	frames := segmentlog.ListFrames(content)
-	end := frames[len(frames)-1].End
+	transactions := segmentlog.ListTransactions(content)
+	end := transactions[len(transactions)-1].End
 	n.writeFile(strings.TrimPrefix(path, n.options.Directory+"/"), end, make([]byte, 2*faultfs.BlockBytes))
 	for offset := int64(bytes.Index(content, record)); offset < end+faultfs.BlockBytes; offset += faultfs.BlockBytes {
 		blocks = append(blocks, faultfs.BadBlock{Path: path, Offset: offset})
@@ -43,19 +43,19 @@ func (n *testNode) listLastBlocks(record []byte) (blocks []faultfs.BadBlock) {
 	return blocks
 }
 
-// logEndDamages each destroy the last frame of a crashed node, which must hold record.
+// logEndDamages each destroy the last transaction of a crashed node, which must hold record.
 var logEndDamages = map[string]func(n *testNode, record []byte){
 	"record": func(n *testNode, record []byte) {
 		path, content := n.readLastSegment(record)
 		n.overwriteSegment(path, int64(bytes.Index(content, record)), bytes.Repeat([]byte{0xa5}, 16))
 	},
 	"header": func(n *testNode, record []byte) {
-		path, frame := n.findLastFrame(record)
-		n.overwriteSegment(path, frame.Offset, bytes.Repeat([]byte{0xa5}, 16))
+		path, transaction := n.findLastTransaction(record)
+		n.overwriteSegment(path, transaction.Offset, bytes.Repeat([]byte{0xa5}, 16))
 	},
 	"zeros": func(n *testNode, record []byte) {
-		path, frame := n.findLastFrame(record)
-		n.overwriteSegment(path, frame.Offset, make([]byte, frame.End-frame.Offset))
+		path, transaction := n.findLastTransaction(record)
+		n.overwriteSegment(path, transaction.Offset, make([]byte, transaction.End-transaction.Offset))
 	},
 }
 
@@ -63,11 +63,11 @@ func (n *testNode) overwriteSegment(path string, offset int64, data []byte) {
 	n.writeFile(strings.TrimPrefix(path, n.options.Directory+"/"), offset, data)
 }
 
-// findLastFrame requires that the last frame holds record.
-func (n *testNode) findLastFrame(record []byte) (path string, last segmentlog.FrameLayout) {
+// findLastTransaction requires that the last transaction holds record.
+func (n *testNode) findLastTransaction(record []byte) (path string, last segmentlog.TransactionLayout) {
 	path, content := n.readLastSegment(record)
-	frames := segmentlog.ListFrames(content)
-	last = frames[len(frames)-1]
+	transactions := segmentlog.ListTransactions(content)
+	last = transactions[len(transactions)-1]
 	require.Greater(n.cluster.t, int64(bytes.Index(content, record)), last.Offset)
 	return path, last
 }
@@ -83,7 +83,7 @@ func (c *testCluster) crashAfterAppend() (testGroup, [][]byte) {
 	return g, records
 }
 
-func TestUnreadableLastFrameLosesNoAcknowledgedRecord(t *testing.T) {
+func TestUnreadableLastTransactionLosesNoAcknowledgedRecord(t *testing.T) {
 	runDamageTest(t, func(t *testing.T, c *testCluster) {
 		g, records := c.crashAfterAppend()
 		leader, lagging, n := c.nodes[0], c.nodes[1], c.nodes[2]
@@ -99,7 +99,7 @@ func TestUnreadableLastFrameLosesNoAcknowledgedRecord(t *testing.T) {
 }
 
 // Only the leader has the record intact (I13).
-func TestAlteredLastFrameLosesNoAcknowledgedRecord(t *testing.T) {
+func TestAlteredLastTransactionLosesNoAcknowledgedRecord(t *testing.T) {
 	slow.SkipIfShort(t)
 	for name, damage := range logEndDamages {
 		for _, leaderDelay := range []time.Duration{0, time.Minute} {
@@ -128,7 +128,7 @@ func TestAlteredLastFrameLosesNoAcknowledgedRecord(t *testing.T) {
 func TestUnreadableLastSegmentFailsTheStartAndKeepsTheStore(t *testing.T) {
 	runDamageTest(t, func(t *testing.T, c *testCluster) {
 		g, records := c.createAppliedGroup(3)
-		// The tail file holds the summaries of only two frames.
+		// The tail file holds the summaries of only two transactions.
 		for offset := 3; offset < 7; offset++ {
 			records = append(records, g.appendEntries(offset, offset+1)...)
 			g.requireRecordsOnAll(0, records...)

@@ -70,9 +70,9 @@ func (n *testNode) readFiles() map[string][]byte {
 	return files
 }
 
-// loseLastFrame stops the first node, and damagedNodes, which are the group's other running voters. Only the
-// first then has the record "acknowledged". The others have format 3, and frameBytes instead of its frame.
-func (g testGroup) loseLastFrame(damagedNodes []*testNode, frameBytes []byte) {
+// loseLastTransaction stops the first node, and damagedNodes, which are the group's other running voters. Only the
+// first then has the record "acknowledged". The others have format 3, and transactionBytes instead of its transaction.
+func (g testGroup) loseLastTransaction(damagedNodes []*testNode, transactionBytes []byte) {
 	time.Sleep(15 * time.Second)
 	images := map[*testNode]vfs.FS{}
 	for _, n := range damagedNodes {
@@ -86,8 +86,8 @@ func (g testGroup) loseLastFrame(damagedNodes []*testNode, frameBytes []byte) {
 		n.stop()
 		n.baseFS = images[n]
 		path, content := n.readLastSegment(nil)
-		frames := segmentlog.ListFrames(content)
-		n.overwriteSegment(path, frames[len(frames)-1].End, frameBytes)
+		transactions := segmentlog.ListTransactions(content)
+		n.overwriteSegment(path, transactions[len(transactions)-1].End, transactionBytes)
 		n.setFormat3(nil)
 	}
 }
@@ -105,13 +105,13 @@ func (g testGroup) findLeaderWithoutHolder(start func()) error {
 	return nil
 }
 
-func TestLostLastFrameOfFormat3LosesNoAcknowledgedRecord(t *testing.T) {
-	for name, frameBytes := range map[string][]byte{"altered": []byte("an altered frame"), "zeroed": make([]byte, 16)} {
+func TestLostLastTransactionOfFormat3LosesNoAcknowledgedRecord(t *testing.T) {
+	for name, transactionBytes := range map[string][]byte{"altered": []byte("an altered transaction"), "zeroed": make([]byte, 16)} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(t *testing.T, c *testCluster) {
 				g, holder, damaged := c.createGroup(), c.nodes[0], c.nodes[2]
 				c.nodes[1].stop()
-				g.loseLastFrame(c.nodes[2:], frameBytes)
+				g.loseLastTransaction(c.nodes[2:], transactionBytes)
 				require.NoError(t, g.findLeaderWithoutHolder(damaged.start))
 				damaged.restart()
 				g.requireNoLeader(c.nodes[1:]...)
@@ -128,7 +128,7 @@ func TestLostLastFrameOfFormat3LosesNoAcknowledgedRecord(t *testing.T) {
 	}
 }
 
-func TestTwoLostLastFramesOfFiveVotersLoseNoAcknowledgedRecord(t *testing.T) {
+func TestTwoLostLastTransactionsOfFiveVotersLoseNoAcknowledgedRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newClusterOfSize(t, 5)
 		c.startNodes()
@@ -137,7 +137,7 @@ func TestTwoLostLastFramesOfFiveVotersLoseNoAcknowledgedRecord(t *testing.T) {
 		for _, n := range c.nodes[3:] {
 			n.stop()
 		}
-		g.loseLastFrame(c.nodes[1:3], []byte("an altered frame"))
+		g.loseLastTransaction(c.nodes[1:3], []byte("an altered transaction"))
 		for _, n := range c.nodes[1:] {
 			n.start()
 		}
@@ -147,12 +147,12 @@ func TestTwoLostLastFramesOfFiveVotersLoseNoAcknowledgedRecord(t *testing.T) {
 	})
 }
 
-func TestTornFramesOfFormat3OnAllNodesElect(t *testing.T) {
+func TestTornTransactionsOfFormat3OnAllNodesElect(t *testing.T) {
 	runCluster(t, func(_ *testing.T, c *testCluster) {
 		g := c.createGroup()
 		g.appendRecords([]byte("acknowledged"))
 		for _, n := range c.nodes {
-			n.crashWithTornFrame()
+			n.crashWithTornTransaction()
 			n.setFormat3(nil)
 		}
 		c.startNodes()
@@ -180,7 +180,7 @@ func TestCleanStopOfFormat3IsNoProofForADoubtfulStore(t *testing.T) {
 			n.stop()
 			n.setFormat3(map[string]string{"is_copy": "true", "confirmed_by": fmt.Sprintf("[%d,%d]", n.cluster.nodes[0].StoreID(), n.cluster.nodes[1].StoreID())})
 		},
-		"earlier torn frame": func(n *testNode) {
+		"earlier torn transaction": func(n *testNode) {
 			write := &logstore.Write{}
 			write.SetValue("has_uncertain_end", []byte{1})
 			require.NoError(n.cluster.t, n.writer.Commit(n.ctx, write))

@@ -272,7 +272,7 @@ func TestReplicaStoresADroppedEntryAgainIfItsLeaderReturns(t *testing.T) {
 		g := createBlockedGroup(c, data)
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
-		_, err := c.nodes[2].ReadCopy(ctx, &pb.CopyRequest{GroupId: g.id})
+		_, err := c.nodes[2].ReadCopy(ctx, &pb.SourceRequest{GroupId: g.id})
 		require.NoError(t, err)
 		require.Empty(t, c.nodes[2].files.ListDamaged())
 		c.network.Heal()
@@ -319,7 +319,7 @@ func TestReadCopyTimesOutOnAStalledWrite(t *testing.T) {
 		time.Sleep(time.Second)
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
-		_, err := follower.ReadCopy(ctx, &pb.CopyRequest{GroupId: g.id})
+		_, err := follower.ReadCopy(ctx, &pb.SourceRequest{GroupId: g.id})
 		require.ErrorContains(t, err, "has not completed the pending writes")
 	})
 }

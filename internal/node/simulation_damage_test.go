@@ -22,7 +22,7 @@ func TestRandomRecordDamage(t *testing.T) {
 	slow.SkipIfShort(t)
 	runSeeds(t, diskdamage.ScopeRecords, append(listDamageLabels(
 		diskdamage.KindRecord, diskdamage.KindDroppedRecord, diskdamage.KindRewrittenRecord, diskdamage.KindEntryHeader,
-		diskdamage.KindFrameHeader, diskdamage.KindUnusedTail, diskdamage.KindSideFile), "replaced disk"))
+		diskdamage.KindTransactionHeader, diskdamage.KindUnusedTail, diskdamage.KindSideFile), "replaced disk"))
 }
 
 // TestRandomEveryCopyDamage may stop groups, and requires that no answer is wrong and no store or process is lost (I13).
@@ -35,7 +35,7 @@ func TestRandomEveryCopyDamage(t *testing.T) {
 func TestRandomFileDamage(t *testing.T) {
 	slow.SkipIfShort(t)
 	runSeeds(t, diskdamage.ScopeAllFiles, slices.Concat([]string{"failed start", "lost store", "available group", "download"}, listDamageLabels(
-		diskdamage.KindManifest, diskdamage.KindFrameHeader, diskdamage.KindFrameBatch, diskdamage.KindTable, diskdamage.KindWAL,
+		diskdamage.KindManifest, diskdamage.KindTransactionHeader, diskdamage.KindTransactionBatch, diskdamage.KindTable, diskdamage.KindWAL,
 		diskdamage.KindRecord, diskdamage.KindIdentity, diskdamage.KindOtherFile)))
 }
 
@@ -100,7 +100,7 @@ func (h *simulatedHost) startCompaction(injector *diskdamage.Injector) {
 	require.NoError(h.cluster.t, err)
 	p := h.process.Load()
 	p.background.Go(func() {
-		// The commit of the last frame may not have finished.
+		// The commit of the last transaction may not have finished.
 		if p.store.CompactSegments(p.ctx) == nil && !p.hasLostPower.Load() && sequence > 0 {
 			h.checkpointedSequence.Store(sequence - 1)
 			_ = p.store.Compact(p.ctx) // An injected fault may fail it.

@@ -120,11 +120,11 @@ func TestTrustEndsTheWaitOfARebootedCopyThatHadCaughtUp(t *testing.T) {
 	}, withRealDirectory)
 }
 
-func TestAddedTrustDoesNotHideALostLastFrameOfFormat3(t *testing.T) {
+func TestAddedTrustDoesNotHideALostLastTransactionOfFormat3(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, damaged := c.createGroup(), c.nodes[2]
 		c.nodes[1].stop()
-		g.loseLastFrame(c.nodes[2:], []byte("an altered frame"))
+		g.loseLastTransaction(c.nodes[2:], []byte("an altered transaction"))
 		damaged.start()
 		damaged.stop()
 		damaged.options.TrustsDisk = true

@@ -12,8 +12,8 @@ import (
 	"github.com/milvale/sidelog/internal/storage/logstore"
 )
 
-// Pebble opens as of the record before the altered one, and no frame is left to show the loss. Only the stamp marker does (I7).
-func TestAlteredWALWithoutAnyFrameLeavesNoShorterLog(t *testing.T) {
+// Pebble opens as of the record before the altered one, and no transaction is left to show the loss. Only the stamp marker does (I7).
+func TestAlteredWALWithoutAnyTransactionLeavesNoShorterLog(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		n := c.nodes[0]
@@ -34,7 +34,7 @@ func TestAlteredWALWithoutAnyFrameLeavesNoShorterLog(t *testing.T) {
 	})
 }
 
-// Once a table holds the segment log's checkpoint, the frames replace Pebble's WAL, and a summary replaces the first frame.
+// Once a table holds the segment log's checkpoint, the transactions replace Pebble's WAL, and a summary replaces the first transaction.
 func TestCorruptWALAfterAFlushedCheckpointLosesNothing(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {

@@ -18,29 +18,29 @@ func HasPayload(data []byte) bool {
 	return len(data) > 0 && data[0] == payloadTag
 }
 
-// AppendRecordFrame appends one record to Batch.frames: the metadata and then
+// AppendRecord appends one record to Batch.records: the metadata and then
 // the data, each preceded by its length as a varint.
-func AppendRecordFrame(frames, metadata, data []byte) []byte {
-	return protowire.AppendBytes(protowire.AppendBytes(frames, metadata), data)
+func AppendRecord(records, metadata, data []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendBytes(records, metadata), data)
 }
 
-// MaxFrameOverheadBytes bounds what AppendRecordFrame adds to a record.
-const MaxFrameOverheadBytes = 2 * binary.MaxVarintLen32
+// MaxRecordOverheadBytes bounds what AppendRecord adds to a record.
+const MaxRecordOverheadBytes = 2 * binary.MaxVarintLen32
 
-var errMalformedFrame = errors.New("malformed record frame")
+var errMalformedRecord = errors.New("malformed record")
 
-// ConsumeRecordFrame decodes the first record of frames. The results alias frames.
-func ConsumeRecordFrame(frames []byte) (metadata, data, rest []byte, err error) {
-	metadata, length := protowire.ConsumeBytes(frames)
+// ConsumeRecord decodes the first record of records. The results alias records.
+func ConsumeRecord(records []byte) (metadata, data, rest []byte, err error) {
+	metadata, length := protowire.ConsumeBytes(records)
 	if length < 0 {
-		return nil, nil, nil, errMalformedFrame
+		return nil, nil, nil, errMalformedRecord
 	}
-	frames = frames[length:]
-	data, length = protowire.ConsumeBytes(frames)
+	records = records[length:]
+	data, length = protowire.ConsumeBytes(records)
 	if length < 0 {
-		return nil, nil, nil, errMalformedFrame
+		return nil, nil, nil, errMalformedRecord
 	}
-	return metadata, data, frames[length:], nil
+	return metadata, data, records[length:], nil
 }
 
 // FindReplica returns the member with that replica ID, or nil.

@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// LogCopy describes what a replica or lost stores hold of a group's log.
-type LogCopy struct {
+// SourceLog describes what a replica or lost stores hold of a group's log.
+type SourceLog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest known truncation. Absent if no LogState is intact.
 	Base        *Position `protobuf:"bytes,1,opt,name=base,proto3" json:"base,omitempty"`
@@ -45,20 +45,20 @@ type LogCopy struct {
 	sizeCache        protoimpl.SizeCache
 }
 
-func (x *LogCopy) Reset() {
-	*x = LogCopy{}
+func (x *SourceLog) Reset() {
+	*x = SourceLog{}
 	mi := &file_internal_pb_recovery_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LogCopy) String() string {
+func (x *SourceLog) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LogCopy) ProtoMessage() {}
+func (*SourceLog) ProtoMessage() {}
 
-func (x *LogCopy) ProtoReflect() protoreflect.Message {
+func (x *SourceLog) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_recovery_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -70,75 +70,75 @@ func (x *LogCopy) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LogCopy.ProtoReflect.Descriptor instead.
-func (*LogCopy) Descriptor() ([]byte, []int) {
+// Deprecated: Use SourceLog.ProtoReflect.Descriptor instead.
+func (*SourceLog) Descriptor() ([]byte, []int) {
 	return file_internal_pb_recovery_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *LogCopy) GetBase() *Position {
+func (x *SourceLog) GetBase() *Position {
 	if x != nil {
 		return x.Base
 	}
 	return nil
 }
 
-func (x *LogCopy) GetFirstOffset() uint64 {
+func (x *SourceLog) GetFirstOffset() uint64 {
 	if x != nil {
 		return x.FirstOffset
 	}
 	return 0
 }
 
-func (x *LogCopy) GetState() *GroupState {
+func (x *SourceLog) GetState() *GroupState {
 	if x != nil {
 		return x.State
 	}
 	return nil
 }
 
-func (x *LogCopy) GetGroup() *Descriptor {
+func (x *SourceLog) GetGroup() *Descriptor {
 	if x != nil {
 		return x.Group
 	}
 	return nil
 }
 
-func (x *LogCopy) GetTermOrigins() map[uint64]*TermOrigin {
+func (x *SourceLog) GetTermOrigins() map[uint64]*TermOrigin {
 	if x != nil {
 		return x.TermOrigins
 	}
 	return nil
 }
 
-func (x *LogCopy) GetLastIndex() uint64 {
+func (x *SourceLog) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
 	}
 	return 0
 }
 
-func (x *LogCopy) GetLastTerm() uint64 {
+func (x *SourceLog) GetLastTerm() uint64 {
 	if x != nil {
 		return x.LastTerm
 	}
 	return 0
 }
 
-func (x *LogCopy) GetCommitIndex() uint64 {
+func (x *SourceLog) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
 	}
 	return 0
 }
 
-func (x *LogCopy) GetCompleteKeyCount() uint64 {
+func (x *SourceLog) GetCompleteKeyCount() uint64 {
 	if x != nil {
 		return x.CompleteKeyCount
 	}
 	return 0
 }
 
-func (x *LogCopy) GetCommittedIndexes() map[uint64]uint64 {
+func (x *SourceLog) GetCommittedIndexes() map[uint64]uint64 {
 	if x != nil {
 		return x.CommittedIndexes
 	}
@@ -198,38 +198,38 @@ func (x *TermOrigin) GetPreviousTerm() uint64 {
 	return 0
 }
 
-// CopyRequest reads one part of what a node holds of a group, in its replica and its lost stores.
-type CopyRequest struct {
+// SourceRequest reads one part of what a node holds of a group, in its replica and its lost stores.
+type SourceRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	// Without a part, the response holds the LogCopy.
+	// Without a part, the response holds the SourceLog.
 	//
 	// Types that are valid to be assigned to Part:
 	//
-	//	*CopyRequest_EntriesAfterIndex
-	//	*CopyRequest_KeysAfterSequence
-	//	*CopyRequest_Chunk_
-	Part isCopyRequest_Part `protobuf_oneof:"part"`
+	//	*SourceRequest_EntriesAfterIndex
+	//	*SourceRequest_KeysAfterSequence
+	//	*SourceRequest_Chunk_
+	Part isSourceRequest_Part `protobuf_oneof:"part"`
 	// Asks for damaged_table_count instead.
 	CheckTables   bool `protobuf:"varint,5,opt,name=check_tables,json=checkTables,proto3" json:"check_tables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CopyRequest) Reset() {
-	*x = CopyRequest{}
+func (x *SourceRequest) Reset() {
+	*x = SourceRequest{}
 	mi := &file_internal_pb_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CopyRequest) String() string {
+func (x *SourceRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CopyRequest) ProtoMessage() {}
+func (*SourceRequest) ProtoMessage() {}
 
-func (x *CopyRequest) ProtoReflect() protoreflect.Message {
+func (x *SourceRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -241,88 +241,88 @@ func (x *CopyRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CopyRequest.ProtoReflect.Descriptor instead.
-func (*CopyRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use SourceRequest.ProtoReflect.Descriptor instead.
+func (*SourceRequest) Descriptor() ([]byte, []int) {
 	return file_internal_pb_recovery_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *CopyRequest) GetGroupId() uint64 {
+func (x *SourceRequest) GetGroupId() uint64 {
 	if x != nil {
 		return x.GroupId
 	}
 	return 0
 }
 
-func (x *CopyRequest) GetPart() isCopyRequest_Part {
+func (x *SourceRequest) GetPart() isSourceRequest_Part {
 	if x != nil {
 		return x.Part
 	}
 	return nil
 }
 
-func (x *CopyRequest) GetEntriesAfterIndex() uint64 {
+func (x *SourceRequest) GetEntriesAfterIndex() uint64 {
 	if x != nil {
-		if x, ok := x.Part.(*CopyRequest_EntriesAfterIndex); ok {
+		if x, ok := x.Part.(*SourceRequest_EntriesAfterIndex); ok {
 			return x.EntriesAfterIndex
 		}
 	}
 	return 0
 }
 
-func (x *CopyRequest) GetKeysAfterSequence() uint64 {
+func (x *SourceRequest) GetKeysAfterSequence() uint64 {
 	if x != nil {
-		if x, ok := x.Part.(*CopyRequest_KeysAfterSequence); ok {
+		if x, ok := x.Part.(*SourceRequest_KeysAfterSequence); ok {
 			return x.KeysAfterSequence
 		}
 	}
 	return 0
 }
 
-func (x *CopyRequest) GetChunk() *CopyRequest_Chunk {
+func (x *SourceRequest) GetChunk() *SourceRequest_Chunk {
 	if x != nil {
-		if x, ok := x.Part.(*CopyRequest_Chunk_); ok {
+		if x, ok := x.Part.(*SourceRequest_Chunk_); ok {
 			return x.Chunk
 		}
 	}
 	return nil
 }
 
-func (x *CopyRequest) GetCheckTables() bool {
+func (x *SourceRequest) GetCheckTables() bool {
 	if x != nil {
 		return x.CheckTables
 	}
 	return false
 }
 
-type isCopyRequest_Part interface {
-	isCopyRequest_Part()
+type isSourceRequest_Part interface {
+	isSourceRequest_Part()
 }
 
-type CopyRequest_EntriesAfterIndex struct {
+type SourceRequest_EntriesAfterIndex struct {
 	EntriesAfterIndex uint64 `protobuf:"varint,2,opt,name=entries_after_index,json=entriesAfterIndex,proto3,oneof"`
 }
 
-type CopyRequest_KeysAfterSequence struct {
+type SourceRequest_KeysAfterSequence struct {
 	KeysAfterSequence uint64 `protobuf:"varint,3,opt,name=keys_after_sequence,json=keysAfterSequence,proto3,oneof"`
 }
 
-type CopyRequest_Chunk_ struct {
-	Chunk *CopyRequest_Chunk `protobuf:"bytes,4,opt,name=chunk,proto3,oneof"`
+type SourceRequest_Chunk_ struct {
+	Chunk *SourceRequest_Chunk `protobuf:"bytes,4,opt,name=chunk,proto3,oneof"`
 }
 
-func (*CopyRequest_EntriesAfterIndex) isCopyRequest_Part() {}
+func (*SourceRequest_EntriesAfterIndex) isSourceRequest_Part() {}
 
-func (*CopyRequest_KeysAfterSequence) isCopyRequest_Part() {}
+func (*SourceRequest_KeysAfterSequence) isSourceRequest_Part() {}
 
-func (*CopyRequest_Chunk_) isCopyRequest_Part() {}
+func (*SourceRequest_Chunk_) isSourceRequest_Part() {}
 
-type CopyResponse struct {
+type SourceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the node has nothing of the group.
-	Copy *LogCopy `protobuf:"bytes,1,opt,name=copy,proto3" json:"copy,omitempty"`
+	Log *SourceLog `protobuf:"bytes,1,opt,name=log,proto3" json:"log,omitempty"`
 	// The intact ones, in any order. One index can have entries of several terms.
-	Entries []*CopyResponse_StoredEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	Keys    []*KeyRecord                `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Entries []*SourceResponse_StoredEntry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	Keys    []*KeyRecord                  `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The index or sequence through which the page is complete.
 	Through uint64 `protobuf:"varint,4,opt,name=through,proto3" json:"through,omitempty"`
 	// Unchecked bytes of a side file. Empty if they cannot be read.
@@ -333,20 +333,20 @@ type CopyResponse struct {
 	sizeCache         protoimpl.SizeCache
 }
 
-func (x *CopyResponse) Reset() {
-	*x = CopyResponse{}
+func (x *SourceResponse) Reset() {
+	*x = SourceResponse{}
 	mi := &file_internal_pb_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CopyResponse) String() string {
+func (x *SourceResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CopyResponse) ProtoMessage() {}
+func (*SourceResponse) ProtoMessage() {}
 
-func (x *CopyResponse) ProtoReflect() protoreflect.Message {
+func (x *SourceResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -358,47 +358,47 @@ func (x *CopyResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CopyResponse.ProtoReflect.Descriptor instead.
-func (*CopyResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use SourceResponse.ProtoReflect.Descriptor instead.
+func (*SourceResponse) Descriptor() ([]byte, []int) {
 	return file_internal_pb_recovery_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *CopyResponse) GetCopy() *LogCopy {
+func (x *SourceResponse) GetLog() *SourceLog {
 	if x != nil {
-		return x.Copy
+		return x.Log
 	}
 	return nil
 }
 
-func (x *CopyResponse) GetEntries() []*CopyResponse_StoredEntry {
+func (x *SourceResponse) GetEntries() []*SourceResponse_StoredEntry {
 	if x != nil {
 		return x.Entries
 	}
 	return nil
 }
 
-func (x *CopyResponse) GetKeys() []*KeyRecord {
+func (x *SourceResponse) GetKeys() []*KeyRecord {
 	if x != nil {
 		return x.Keys
 	}
 	return nil
 }
 
-func (x *CopyResponse) GetThrough() uint64 {
+func (x *SourceResponse) GetThrough() uint64 {
 	if x != nil {
 		return x.Through
 	}
 	return 0
 }
 
-func (x *CopyResponse) GetChunk() []byte {
+func (x *SourceResponse) GetChunk() []byte {
 	if x != nil {
 		return x.Chunk
 	}
 	return nil
 }
 
-func (x *CopyResponse) GetDamagedTableCount() uint64 {
+func (x *SourceResponse) GetDamagedTableCount() uint64 {
 	if x != nil {
 		return x.DamagedTableCount
 	}
@@ -486,7 +486,7 @@ func (x *CloneRequest) GetAcceptUnverified() bool {
 	return false
 }
 
-type CopyRequest_Chunk struct {
+type SourceRequest_Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
@@ -495,20 +495,20 @@ type CopyRequest_Chunk struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CopyRequest_Chunk) Reset() {
-	*x = CopyRequest_Chunk{}
+func (x *SourceRequest_Chunk) Reset() {
+	*x = SourceRequest_Chunk{}
 	mi := &file_internal_pb_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CopyRequest_Chunk) String() string {
+func (x *SourceRequest_Chunk) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CopyRequest_Chunk) ProtoMessage() {}
+func (*SourceRequest_Chunk) ProtoMessage() {}
 
-func (x *CopyRequest_Chunk) ProtoReflect() protoreflect.Message {
+func (x *SourceRequest_Chunk) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -520,33 +520,33 @@ func (x *CopyRequest_Chunk) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CopyRequest_Chunk.ProtoReflect.Descriptor instead.
-func (*CopyRequest_Chunk) Descriptor() ([]byte, []int) {
+// Deprecated: Use SourceRequest_Chunk.ProtoReflect.Descriptor instead.
+func (*SourceRequest_Chunk) Descriptor() ([]byte, []int) {
 	return file_internal_pb_recovery_proto_rawDescGZIP(), []int{2, 0}
 }
 
-func (x *CopyRequest_Chunk) GetIndex() uint64 {
+func (x *SourceRequest_Chunk) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *CopyRequest_Chunk) GetTerm() uint64 {
+func (x *SourceRequest_Chunk) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *CopyRequest_Chunk) GetChunkIndex() uint32 {
+func (x *SourceRequest_Chunk) GetChunkIndex() uint32 {
 	if x != nil {
 		return x.ChunkIndex
 	}
 	return 0
 }
 
-type CopyResponse_StoredEntry struct {
+type SourceResponse_StoredEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
@@ -554,20 +554,20 @@ type CopyResponse_StoredEntry struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CopyResponse_StoredEntry) Reset() {
-	*x = CopyResponse_StoredEntry{}
+func (x *SourceResponse_StoredEntry) Reset() {
+	*x = SourceResponse_StoredEntry{}
 	mi := &file_internal_pb_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CopyResponse_StoredEntry) String() string {
+func (x *SourceResponse_StoredEntry) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CopyResponse_StoredEntry) ProtoMessage() {}
+func (*SourceResponse_StoredEntry) ProtoMessage() {}
 
-func (x *CopyResponse_StoredEntry) ProtoReflect() protoreflect.Message {
+func (x *SourceResponse_StoredEntry) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_pb_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -579,19 +579,19 @@ func (x *CopyResponse_StoredEntry) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CopyResponse_StoredEntry.ProtoReflect.Descriptor instead.
-func (*CopyResponse_StoredEntry) Descriptor() ([]byte, []int) {
+// Deprecated: Use SourceResponse_StoredEntry.ProtoReflect.Descriptor instead.
+func (*SourceResponse_StoredEntry) Descriptor() ([]byte, []int) {
 	return file_internal_pb_recovery_proto_rawDescGZIP(), []int{3, 0}
 }
 
-func (x *CopyResponse_StoredEntry) GetIndex() uint64 {
+func (x *SourceResponse_StoredEntry) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
 	}
 	return 0
 }
 
-func (x *CopyResponse_StoredEntry) GetValue() []byte {
+func (x *SourceResponse_StoredEntry) GetValue() []byte {
 	if x != nil {
 		return x.Value
 	}
@@ -602,20 +602,20 @@ var File_internal_pb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_pb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1ainternal/pb/recovery.proto\x12\x10sidelog.internal\x1a\x19internal/pb/storage.proto\"\xa1\x05\n" +
-	"\aLogCopy\x12.\n" +
+	"\x1ainternal/pb/recovery.proto\x12\x10sidelog.internal\x1a\x19internal/pb/storage.proto\"\xa7\x05\n" +
+	"\tSourceLog\x12.\n" +
 	"\x04base\x18\x01 \x01(\v2\x1a.sidelog.internal.PositionR\x04base\x12!\n" +
 	"\ffirst_offset\x18\x02 \x01(\x04R\vfirstOffset\x122\n" +
 	"\x05state\x18\x03 \x01(\v2\x1c.sidelog.internal.GroupStateR\x05state\x122\n" +
-	"\x05group\x18\x04 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12M\n" +
-	"\fterm_origins\x18\x05 \x03(\v2*.sidelog.internal.LogCopy.TermOriginsEntryR\vtermOrigins\x12\x1d\n" +
+	"\x05group\x18\x04 \x01(\v2\x1c.sidelog.internal.DescriptorR\x05group\x12O\n" +
+	"\fterm_origins\x18\x05 \x03(\v2,.sidelog.internal.SourceLog.TermOriginsEntryR\vtermOrigins\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\a \x01(\x04R\blastTerm\x12!\n" +
 	"\fcommit_index\x18\b \x01(\x04R\vcommitIndex\x12,\n" +
-	"\x12complete_key_count\x18\t \x01(\x04R\x10completeKeyCount\x12\\\n" +
+	"\x12complete_key_count\x18\t \x01(\x04R\x10completeKeyCount\x12^\n" +
 	"\x11committed_indexes\x18\n" +
-	" \x03(\v2/.sidelog.internal.LogCopy.CommittedIndexesEntryR\x10committedIndexes\x1a\\\n" +
+	" \x03(\v21.sidelog.internal.SourceLog.CommittedIndexesEntryR\x10committedIndexes\x1a\\\n" +
 	"\x10TermOriginsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.sidelog.internal.TermOriginR\x05value:\x028\x01\x1aC\n" +
@@ -625,22 +625,22 @@ const file_internal_pb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"TermOrigin\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12#\n" +
-	"\rprevious_term\x18\x02 \x01(\x04R\fpreviousTerm\"\xc8\x02\n" +
-	"\vCopyRequest\x12\x19\n" +
+	"\rprevious_term\x18\x02 \x01(\x04R\fpreviousTerm\"\xcc\x02\n" +
+	"\rSourceRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x120\n" +
 	"\x13entries_after_index\x18\x02 \x01(\x04H\x00R\x11entriesAfterIndex\x120\n" +
-	"\x13keys_after_sequence\x18\x03 \x01(\x04H\x00R\x11keysAfterSequence\x12;\n" +
-	"\x05chunk\x18\x04 \x01(\v2#.sidelog.internal.CopyRequest.ChunkH\x00R\x05chunk\x12!\n" +
+	"\x13keys_after_sequence\x18\x03 \x01(\x04H\x00R\x11keysAfterSequence\x12=\n" +
+	"\x05chunk\x18\x04 \x01(\v2%.sidelog.internal.SourceRequest.ChunkH\x00R\x05chunk\x12!\n" +
 	"\fcheck_tables\x18\x05 \x01(\bR\vcheckTables\x1aR\n" +
 	"\x05Chunk\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vchunk_index\x18\x03 \x01(\rR\n" +
 	"chunkIndexB\x06\n" +
-	"\x04part\"\xcf\x02\n" +
-	"\fCopyResponse\x12-\n" +
-	"\x04copy\x18\x01 \x01(\v2\x19.sidelog.internal.LogCopyR\x04copy\x12D\n" +
-	"\aentries\x18\x02 \x03(\v2*.sidelog.internal.CopyResponse.StoredEntryR\aentries\x12/\n" +
+	"\x04part\"\xd3\x02\n" +
+	"\x0eSourceResponse\x12-\n" +
+	"\x03log\x18\x01 \x01(\v2\x1b.sidelog.internal.SourceLogR\x03log\x12F\n" +
+	"\aentries\x18\x02 \x03(\v2,.sidelog.internal.SourceResponse.StoredEntryR\aentries\x12/\n" +
 	"\x04keys\x18\x03 \x03(\v2\x1b.sidelog.internal.KeyRecordR\x04keys\x12\x18\n" +
 	"\athrough\x18\x04 \x01(\x04R\athrough\x12\x14\n" +
 	"\x05chunk\x18\x05 \x01(\fR\x05chunk\x12.\n" +
@@ -670,32 +670,32 @@ func file_internal_pb_recovery_proto_rawDescGZIP() []byte {
 
 var file_internal_pb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_pb_recovery_proto_goTypes = []any{
-	(*LogCopy)(nil),                  // 0: sidelog.internal.LogCopy
-	(*TermOrigin)(nil),               // 1: sidelog.internal.TermOrigin
-	(*CopyRequest)(nil),              // 2: sidelog.internal.CopyRequest
-	(*CopyResponse)(nil),             // 3: sidelog.internal.CopyResponse
-	(*CloneRequest)(nil),             // 4: sidelog.internal.CloneRequest
-	nil,                              // 5: sidelog.internal.LogCopy.TermOriginsEntry
-	nil,                              // 6: sidelog.internal.LogCopy.CommittedIndexesEntry
-	(*CopyRequest_Chunk)(nil),        // 7: sidelog.internal.CopyRequest.Chunk
-	(*CopyResponse_StoredEntry)(nil), // 8: sidelog.internal.CopyResponse.StoredEntry
-	(*Position)(nil),                 // 9: sidelog.internal.Position
-	(*GroupState)(nil),               // 10: sidelog.internal.GroupState
-	(*Descriptor)(nil),               // 11: sidelog.internal.Descriptor
-	(*KeyRecord)(nil),                // 12: sidelog.internal.KeyRecord
+	(*SourceLog)(nil),                  // 0: sidelog.internal.SourceLog
+	(*TermOrigin)(nil),                 // 1: sidelog.internal.TermOrigin
+	(*SourceRequest)(nil),              // 2: sidelog.internal.SourceRequest
+	(*SourceResponse)(nil),             // 3: sidelog.internal.SourceResponse
+	(*CloneRequest)(nil),               // 4: sidelog.internal.CloneRequest
+	nil,                                // 5: sidelog.internal.SourceLog.TermOriginsEntry
+	nil,                                // 6: sidelog.internal.SourceLog.CommittedIndexesEntry
+	(*SourceRequest_Chunk)(nil),        // 7: sidelog.internal.SourceRequest.Chunk
+	(*SourceResponse_StoredEntry)(nil), // 8: sidelog.internal.SourceResponse.StoredEntry
+	(*Position)(nil),                   // 9: sidelog.internal.Position
+	(*GroupState)(nil),                 // 10: sidelog.internal.GroupState
+	(*Descriptor)(nil),                 // 11: sidelog.internal.Descriptor
+	(*KeyRecord)(nil),                  // 12: sidelog.internal.KeyRecord
 }
 var file_internal_pb_recovery_proto_depIdxs = []int32{
-	9,  // 0: sidelog.internal.LogCopy.base:type_name -> sidelog.internal.Position
-	10, // 1: sidelog.internal.LogCopy.state:type_name -> sidelog.internal.GroupState
-	11, // 2: sidelog.internal.LogCopy.group:type_name -> sidelog.internal.Descriptor
-	5,  // 3: sidelog.internal.LogCopy.term_origins:type_name -> sidelog.internal.LogCopy.TermOriginsEntry
-	6,  // 4: sidelog.internal.LogCopy.committed_indexes:type_name -> sidelog.internal.LogCopy.CommittedIndexesEntry
-	7,  // 5: sidelog.internal.CopyRequest.chunk:type_name -> sidelog.internal.CopyRequest.Chunk
-	0,  // 6: sidelog.internal.CopyResponse.copy:type_name -> sidelog.internal.LogCopy
-	8,  // 7: sidelog.internal.CopyResponse.entries:type_name -> sidelog.internal.CopyResponse.StoredEntry
-	12, // 8: sidelog.internal.CopyResponse.keys:type_name -> sidelog.internal.KeyRecord
+	9,  // 0: sidelog.internal.SourceLog.base:type_name -> sidelog.internal.Position
+	10, // 1: sidelog.internal.SourceLog.state:type_name -> sidelog.internal.GroupState
+	11, // 2: sidelog.internal.SourceLog.group:type_name -> sidelog.internal.Descriptor
+	5,  // 3: sidelog.internal.SourceLog.term_origins:type_name -> sidelog.internal.SourceLog.TermOriginsEntry
+	6,  // 4: sidelog.internal.SourceLog.committed_indexes:type_name -> sidelog.internal.SourceLog.CommittedIndexesEntry
+	7,  // 5: sidelog.internal.SourceRequest.chunk:type_name -> sidelog.internal.SourceRequest.Chunk
+	0,  // 6: sidelog.internal.SourceResponse.log:type_name -> sidelog.internal.SourceLog
+	8,  // 7: sidelog.internal.SourceResponse.entries:type_name -> sidelog.internal.SourceResponse.StoredEntry
+	12, // 8: sidelog.internal.SourceResponse.keys:type_name -> sidelog.internal.KeyRecord
 	11, // 9: sidelog.internal.CloneRequest.group:type_name -> sidelog.internal.Descriptor
-	1,  // 10: sidelog.internal.LogCopy.TermOriginsEntry.value:type_name -> sidelog.internal.TermOrigin
+	1,  // 10: sidelog.internal.SourceLog.TermOriginsEntry.value:type_name -> sidelog.internal.TermOrigin
 	11, // [11:11] is the sub-list for method output_type
 	11, // [11:11] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
@@ -710,9 +710,9 @@ func file_internal_pb_recovery_proto_init() {
 	}
 	file_internal_pb_storage_proto_init()
 	file_internal_pb_recovery_proto_msgTypes[2].OneofWrappers = []any{
-		(*CopyRequest_EntriesAfterIndex)(nil),
-		(*CopyRequest_KeysAfterSequence)(nil),
-		(*CopyRequest_Chunk_)(nil),
+		(*SourceRequest_EntriesAfterIndex)(nil),
+		(*SourceRequest_KeysAfterSequence)(nil),
+		(*SourceRequest_Chunk_)(nil),
 	}
 	file_internal_pb_recovery_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}

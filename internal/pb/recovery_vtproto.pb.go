@@ -19,11 +19,11 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *LogCopy) CloneVT() *LogCopy {
+func (m *SourceLog) CloneVT() *SourceLog {
 	if m == nil {
-		return (*LogCopy)(nil)
+		return (*SourceLog)(nil)
 	}
-	r := new(LogCopy)
+	r := new(SourceLog)
 	r.Base = m.Base.CloneVT()
 	r.FirstOffset = m.FirstOffset
 	r.State = m.State.CloneVT()
@@ -53,7 +53,7 @@ func (m *LogCopy) CloneVT() *LogCopy {
 	return r
 }
 
-func (m *LogCopy) CloneMessageVT() proto.Message {
+func (m *SourceLog) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -75,11 +75,11 @@ func (m *TermOrigin) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *CopyRequest_Chunk) CloneVT() *CopyRequest_Chunk {
+func (m *SourceRequest_Chunk) CloneVT() *SourceRequest_Chunk {
 	if m == nil {
-		return (*CopyRequest_Chunk)(nil)
+		return (*SourceRequest_Chunk)(nil)
 	}
-	r := new(CopyRequest_Chunk)
+	r := new(SourceRequest_Chunk)
 	r.Index = m.Index
 	r.Term = m.Term
 	r.ChunkIndex = m.ChunkIndex
@@ -90,19 +90,19 @@ func (m *CopyRequest_Chunk) CloneVT() *CopyRequest_Chunk {
 	return r
 }
 
-func (m *CopyRequest_Chunk) CloneMessageVT() proto.Message {
+func (m *SourceRequest_Chunk) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *CopyRequest) CloneVT() *CopyRequest {
+func (m *SourceRequest) CloneVT() *SourceRequest {
 	if m == nil {
-		return (*CopyRequest)(nil)
+		return (*SourceRequest)(nil)
 	}
-	r := new(CopyRequest)
+	r := new(SourceRequest)
 	r.GroupId = m.GroupId
 	r.CheckTables = m.CheckTables
 	if m.Part != nil {
-		r.Part = m.Part.(interface{ CloneVT() isCopyRequest_Part }).CloneVT()
+		r.Part = m.Part.(interface{ CloneVT() isSourceRequest_Part }).CloneVT()
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -111,42 +111,42 @@ func (m *CopyRequest) CloneVT() *CopyRequest {
 	return r
 }
 
-func (m *CopyRequest) CloneMessageVT() proto.Message {
+func (m *SourceRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *CopyRequest_EntriesAfterIndex) CloneVT() isCopyRequest_Part {
+func (m *SourceRequest_EntriesAfterIndex) CloneVT() isSourceRequest_Part {
 	if m == nil {
-		return (*CopyRequest_EntriesAfterIndex)(nil)
+		return (*SourceRequest_EntriesAfterIndex)(nil)
 	}
-	r := new(CopyRequest_EntriesAfterIndex)
+	r := new(SourceRequest_EntriesAfterIndex)
 	r.EntriesAfterIndex = m.EntriesAfterIndex
 	return r
 }
 
-func (m *CopyRequest_KeysAfterSequence) CloneVT() isCopyRequest_Part {
+func (m *SourceRequest_KeysAfterSequence) CloneVT() isSourceRequest_Part {
 	if m == nil {
-		return (*CopyRequest_KeysAfterSequence)(nil)
+		return (*SourceRequest_KeysAfterSequence)(nil)
 	}
-	r := new(CopyRequest_KeysAfterSequence)
+	r := new(SourceRequest_KeysAfterSequence)
 	r.KeysAfterSequence = m.KeysAfterSequence
 	return r
 }
 
-func (m *CopyRequest_Chunk_) CloneVT() isCopyRequest_Part {
+func (m *SourceRequest_Chunk_) CloneVT() isSourceRequest_Part {
 	if m == nil {
-		return (*CopyRequest_Chunk_)(nil)
+		return (*SourceRequest_Chunk_)(nil)
 	}
-	r := new(CopyRequest_Chunk_)
+	r := new(SourceRequest_Chunk_)
 	r.Chunk = m.Chunk.CloneVT()
 	return r
 }
 
-func (m *CopyResponse_StoredEntry) CloneVT() *CopyResponse_StoredEntry {
+func (m *SourceResponse_StoredEntry) CloneVT() *SourceResponse_StoredEntry {
 	if m == nil {
-		return (*CopyResponse_StoredEntry)(nil)
+		return (*SourceResponse_StoredEntry)(nil)
 	}
-	r := new(CopyResponse_StoredEntry)
+	r := new(SourceResponse_StoredEntry)
 	r.Index = m.Index
 	if rhs := m.Value; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -160,20 +160,20 @@ func (m *CopyResponse_StoredEntry) CloneVT() *CopyResponse_StoredEntry {
 	return r
 }
 
-func (m *CopyResponse_StoredEntry) CloneMessageVT() proto.Message {
+func (m *SourceResponse_StoredEntry) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *CopyResponse) CloneVT() *CopyResponse {
+func (m *SourceResponse) CloneVT() *SourceResponse {
 	if m == nil {
-		return (*CopyResponse)(nil)
+		return (*SourceResponse)(nil)
 	}
-	r := new(CopyResponse)
-	r.Copy = m.Copy.CloneVT()
+	r := new(SourceResponse)
+	r.Log = m.Log.CloneVT()
 	r.Through = m.Through
 	r.DamagedTableCount = m.DamagedTableCount
 	if rhs := m.Entries; rhs != nil {
-		tmpContainer := make([]*CopyResponse_StoredEntry, len(rhs))
+		tmpContainer := make([]*SourceResponse_StoredEntry, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -198,7 +198,7 @@ func (m *CopyResponse) CloneVT() *CopyResponse {
 	return r
 }
 
-func (m *CopyResponse) CloneMessageVT() proto.Message {
+func (m *SourceResponse) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -226,7 +226,7 @@ func (m *CloneRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (this *LogCopy) EqualVT(that *LogCopy) bool {
+func (this *SourceLog) EqualVT(that *SourceLog) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -291,8 +291,8 @@ func (this *LogCopy) EqualVT(that *LogCopy) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *LogCopy) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*LogCopy)
+func (this *SourceLog) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SourceLog)
 	if !ok {
 		return false
 	}
@@ -320,7 +320,7 @@ func (this *TermOrigin) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (this *CopyRequest_Chunk) EqualVT(that *CopyRequest_Chunk) bool {
+func (this *SourceRequest_Chunk) EqualVT(that *SourceRequest_Chunk) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -338,14 +338,14 @@ func (this *CopyRequest_Chunk) EqualVT(that *CopyRequest_Chunk) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *CopyRequest_Chunk) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*CopyRequest_Chunk)
+func (this *SourceRequest_Chunk) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SourceRequest_Chunk)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *CopyRequest) EqualVT(that *CopyRequest) bool {
+func (this *SourceRequest) EqualVT(that *SourceRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -357,7 +357,9 @@ func (this *CopyRequest) EqualVT(that *CopyRequest) bool {
 		if that.Part == nil {
 			return false
 		}
-		if !this.Part.(interface{ EqualVT(isCopyRequest_Part) bool }).EqualVT(that.Part) {
+		if !this.Part.(interface {
+			EqualVT(isSourceRequest_Part) bool
+		}).EqualVT(that.Part) {
 			return false
 		}
 	}
@@ -370,15 +372,15 @@ func (this *CopyRequest) EqualVT(that *CopyRequest) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *CopyRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*CopyRequest)
+func (this *SourceRequest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SourceRequest)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *CopyRequest_EntriesAfterIndex) EqualVT(thatIface isCopyRequest_Part) bool {
-	that, ok := thatIface.(*CopyRequest_EntriesAfterIndex)
+func (this *SourceRequest_EntriesAfterIndex) EqualVT(thatIface isSourceRequest_Part) bool {
+	that, ok := thatIface.(*SourceRequest_EntriesAfterIndex)
 	if !ok {
 		return false
 	}
@@ -394,8 +396,8 @@ func (this *CopyRequest_EntriesAfterIndex) EqualVT(thatIface isCopyRequest_Part)
 	return true
 }
 
-func (this *CopyRequest_KeysAfterSequence) EqualVT(thatIface isCopyRequest_Part) bool {
-	that, ok := thatIface.(*CopyRequest_KeysAfterSequence)
+func (this *SourceRequest_KeysAfterSequence) EqualVT(thatIface isSourceRequest_Part) bool {
+	that, ok := thatIface.(*SourceRequest_KeysAfterSequence)
 	if !ok {
 		return false
 	}
@@ -411,8 +413,8 @@ func (this *CopyRequest_KeysAfterSequence) EqualVT(thatIface isCopyRequest_Part)
 	return true
 }
 
-func (this *CopyRequest_Chunk_) EqualVT(thatIface isCopyRequest_Part) bool {
-	that, ok := thatIface.(*CopyRequest_Chunk_)
+func (this *SourceRequest_Chunk_) EqualVT(thatIface isSourceRequest_Part) bool {
+	that, ok := thatIface.(*SourceRequest_Chunk_)
 	if !ok {
 		return false
 	}
@@ -424,10 +426,10 @@ func (this *CopyRequest_Chunk_) EqualVT(thatIface isCopyRequest_Part) bool {
 	}
 	if p, q := this.Chunk, that.Chunk; p != q {
 		if p == nil {
-			p = &CopyRequest_Chunk{}
+			p = &SourceRequest_Chunk{}
 		}
 		if q == nil {
-			q = &CopyRequest_Chunk{}
+			q = &SourceRequest_Chunk{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -436,7 +438,7 @@ func (this *CopyRequest_Chunk_) EqualVT(thatIface isCopyRequest_Part) bool {
 	return true
 }
 
-func (this *CopyResponse_StoredEntry) EqualVT(that *CopyResponse_StoredEntry) bool {
+func (this *SourceResponse_StoredEntry) EqualVT(that *SourceResponse_StoredEntry) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
@@ -451,20 +453,20 @@ func (this *CopyResponse_StoredEntry) EqualVT(that *CopyResponse_StoredEntry) bo
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *CopyResponse_StoredEntry) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*CopyResponse_StoredEntry)
+func (this *SourceResponse_StoredEntry) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SourceResponse_StoredEntry)
 	if !ok {
 		return false
 	}
 	return this.EqualVT(that)
 }
-func (this *CopyResponse) EqualVT(that *CopyResponse) bool {
+func (this *SourceResponse) EqualVT(that *SourceResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
 		return false
 	}
-	if !this.Copy.EqualVT(that.Copy) {
+	if !this.Log.EqualVT(that.Log) {
 		return false
 	}
 	if len(this.Entries) != len(that.Entries) {
@@ -474,10 +476,10 @@ func (this *CopyResponse) EqualVT(that *CopyResponse) bool {
 		vy := that.Entries[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &CopyResponse_StoredEntry{}
+				p = &SourceResponse_StoredEntry{}
 			}
 			if q == nil {
-				q = &CopyResponse_StoredEntry{}
+				q = &SourceResponse_StoredEntry{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -513,8 +515,8 @@ func (this *CopyResponse) EqualVT(that *CopyResponse) bool {
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
-func (this *CopyResponse) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*CopyResponse)
+func (this *SourceResponse) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SourceResponse)
 	if !ok {
 		return false
 	}
@@ -551,7 +553,7 @@ func (this *CloneRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (m *LogCopy) MarshalVT() (dAtA []byte, err error) {
+func (m *SourceLog) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -564,12 +566,12 @@ func (m *LogCopy) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *LogCopy) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SourceLog) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *LogCopy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SourceLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -717,7 +719,7 @@ func (m *TermOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *CopyRequest_Chunk) MarshalVT() (dAtA []byte, err error) {
+func (m *SourceRequest_Chunk) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -730,12 +732,12 @@ func (m *CopyRequest_Chunk) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *CopyRequest_Chunk) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SourceRequest_Chunk) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *CopyRequest_Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SourceRequest_Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -765,7 +767,7 @@ func (m *CopyRequest_Chunk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *CopyRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *SourceRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -778,12 +780,12 @@ func (m *CopyRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *CopyRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SourceRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *CopyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SourceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -822,36 +824,36 @@ func (m *CopyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *CopyRequest_EntriesAfterIndex) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SourceRequest_EntriesAfterIndex) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *CopyRequest_EntriesAfterIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SourceRequest_EntriesAfterIndex) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntriesAfterIndex))
 	i--
 	dAtA[i] = 0x10
 	return len(dAtA) - i, nil
 }
-func (m *CopyRequest_KeysAfterSequence) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SourceRequest_KeysAfterSequence) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *CopyRequest_KeysAfterSequence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SourceRequest_KeysAfterSequence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeysAfterSequence))
 	i--
 	dAtA[i] = 0x18
 	return len(dAtA) - i, nil
 }
-func (m *CopyRequest_Chunk_) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SourceRequest_Chunk_) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *CopyRequest_Chunk_) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SourceRequest_Chunk_) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	if m.Chunk != nil {
 		size, err := m.Chunk.MarshalToSizedBufferVT(dAtA[:i])
@@ -869,7 +871,7 @@ func (m *CopyRequest_Chunk_) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *CopyResponse_StoredEntry) MarshalVT() (dAtA []byte, err error) {
+func (m *SourceResponse_StoredEntry) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -882,12 +884,12 @@ func (m *CopyResponse_StoredEntry) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *CopyResponse_StoredEntry) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SourceResponse_StoredEntry) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *CopyResponse_StoredEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SourceResponse_StoredEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -914,7 +916,7 @@ func (m *CopyResponse_StoredEntry) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	return len(dAtA) - i, nil
 }
 
-func (m *CopyResponse) MarshalVT() (dAtA []byte, err error) {
+func (m *SourceResponse) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -927,12 +929,12 @@ func (m *CopyResponse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *CopyResponse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *SourceResponse) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *CopyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *SourceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -985,8 +987,8 @@ func (m *CopyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x12
 		}
 	}
-	if m.Copy != nil {
-		size, err := m.Copy.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Log != nil {
+		size, err := m.Log.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1071,7 +1073,7 @@ func (m *CloneRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *LogCopy) SizeVT() (n int) {
+func (m *SourceLog) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1145,7 +1147,7 @@ func (m *TermOrigin) SizeVT() (n int) {
 	return n
 }
 
-func (m *CopyRequest_Chunk) SizeVT() (n int) {
+func (m *SourceRequest_Chunk) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1164,7 +1166,7 @@ func (m *CopyRequest_Chunk) SizeVT() (n int) {
 	return n
 }
 
-func (m *CopyRequest) SizeVT() (n int) {
+func (m *SourceRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1183,7 +1185,7 @@ func (m *CopyRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *CopyRequest_EntriesAfterIndex) SizeVT() (n int) {
+func (m *SourceRequest_EntriesAfterIndex) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1192,7 +1194,7 @@ func (m *CopyRequest_EntriesAfterIndex) SizeVT() (n int) {
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.EntriesAfterIndex))
 	return n
 }
-func (m *CopyRequest_KeysAfterSequence) SizeVT() (n int) {
+func (m *SourceRequest_KeysAfterSequence) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1201,7 +1203,7 @@ func (m *CopyRequest_KeysAfterSequence) SizeVT() (n int) {
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.KeysAfterSequence))
 	return n
 }
-func (m *CopyRequest_Chunk_) SizeVT() (n int) {
+func (m *SourceRequest_Chunk_) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1215,7 +1217,7 @@ func (m *CopyRequest_Chunk_) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *CopyResponse_StoredEntry) SizeVT() (n int) {
+func (m *SourceResponse_StoredEntry) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1232,14 +1234,14 @@ func (m *CopyResponse_StoredEntry) SizeVT() (n int) {
 	return n
 }
 
-func (m *CopyResponse) SizeVT() (n int) {
+func (m *SourceResponse) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Copy != nil {
-		l = m.Copy.SizeVT()
+	if m.Log != nil {
+		l = m.Log.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Entries) > 0 {
@@ -1294,7 +1296,7 @@ func (m *CloneRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *LogCopy) UnmarshalVT(dAtA []byte) error {
+func (m *SourceLog) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1317,10 +1319,10 @@ func (m *LogCopy) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: LogCopy: wiretype end group for non-group")
+			return fmt.Errorf("proto: SourceLog: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: LogCopy: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SourceLog: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1851,7 +1853,7 @@ func (m *TermOrigin) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *CopyRequest_Chunk) UnmarshalVT(dAtA []byte) error {
+func (m *SourceRequest_Chunk) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1874,10 +1876,10 @@ func (m *CopyRequest_Chunk) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: CopyRequest_Chunk: wiretype end group for non-group")
+			return fmt.Errorf("proto: SourceRequest_Chunk: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: CopyRequest_Chunk: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SourceRequest_Chunk: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1959,7 +1961,7 @@ func (m *CopyRequest_Chunk) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *CopyRequest) UnmarshalVT(dAtA []byte) error {
+func (m *SourceRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1982,10 +1984,10 @@ func (m *CopyRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: CopyRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: SourceRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: CopyRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SourceRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2026,7 +2028,7 @@ func (m *CopyRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Part = &CopyRequest_EntriesAfterIndex{EntriesAfterIndex: v}
+			m.Part = &SourceRequest_EntriesAfterIndex{EntriesAfterIndex: v}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeysAfterSequence", wireType)
@@ -2046,7 +2048,7 @@ func (m *CopyRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Part = &CopyRequest_KeysAfterSequence{KeysAfterSequence: v}
+			m.Part = &SourceRequest_KeysAfterSequence{KeysAfterSequence: v}
 		case 4:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Chunk", wireType)
@@ -2076,16 +2078,16 @@ func (m *CopyRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Part.(*CopyRequest_Chunk_); ok {
+			if oneof, ok := m.Part.(*SourceRequest_Chunk_); ok {
 				if err := oneof.Chunk.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &CopyRequest_Chunk{}
+				v := &SourceRequest_Chunk{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Part = &CopyRequest_Chunk_{Chunk: v}
+				m.Part = &SourceRequest_Chunk_{Chunk: v}
 			}
 			iNdEx = postIndex
 		case 5:
@@ -2130,7 +2132,7 @@ func (m *CopyRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *CopyResponse_StoredEntry) UnmarshalVT(dAtA []byte) error {
+func (m *SourceResponse_StoredEntry) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2153,10 +2155,10 @@ func (m *CopyResponse_StoredEntry) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: CopyResponse_StoredEntry: wiretype end group for non-group")
+			return fmt.Errorf("proto: SourceResponse_StoredEntry: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: CopyResponse_StoredEntry: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SourceResponse_StoredEntry: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2234,7 +2236,7 @@ func (m *CopyResponse_StoredEntry) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *CopyResponse) UnmarshalVT(dAtA []byte) error {
+func (m *SourceResponse) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2257,15 +2259,15 @@ func (m *CopyResponse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: CopyResponse: wiretype end group for non-group")
+			return fmt.Errorf("proto: SourceResponse: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: CopyResponse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: SourceResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Copy", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Log", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2292,10 +2294,10 @@ func (m *CopyResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Copy == nil {
-				m.Copy = &LogCopy{}
+			if m.Log == nil {
+				m.Log = &SourceLog{}
 			}
-			if err := m.Copy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Log.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2328,7 +2330,7 @@ func (m *CopyResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Entries = append(m.Entries, &CopyResponse_StoredEntry{})
+			m.Entries = append(m.Entries, &SourceResponse_StoredEntry{})
 			if err := m.Entries[len(m.Entries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}

@@ -474,9 +474,9 @@ func (x *PayloadInfo) GetDigest() []byte {
 type Batch struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	RecordCount uint32                 `protobuf:"varint,1,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
-	// record_count frames; see AppendRecordFrame. A sideloaded record's frame has no data.
-	Frames []byte `protobuf:"bytes,2,opt,name=frames,proto3" json:"frames,omitempty"`
-	// The data and metadata bytes in frames.
+	// record_count records; see AppendRecord. A sideloaded record has no data here.
+	Records []byte `protobuf:"bytes,2,opt,name=records,proto3" json:"records,omitempty"`
+	// The data and metadata bytes in records.
 	InlineBytes uint64 `protobuf:"varint,3,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
 	ProducerId  uint64 `protobuf:"fixed64,4,opt,name=producer_id,json=producerId,proto3" json:"producer_id,omitempty"`
 	Sequence    uint64 `protobuf:"varint,5,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -492,7 +492,7 @@ type Batch struct {
 	ImportFile   *api.ImportFile `protobuf:"bytes,18,opt,name=import_file,json=importFile,proto3" json:"import_file,omitempty"`
 	// The stream's last run, this batch included.
 	StreamRun *api.StreamRun `protobuf:"bytes,19,opt,name=stream_run,json=streamRun,proto3" json:"stream_run,omitempty"`
-	// frames lacks the first trimmed_count records, which are truncated.
+	// records lacks the first trimmed_count of them, which are truncated.
 	// record_count and inline_bytes still include them. A store sets both fields in its own copy of an entry.
 	TrimmedCount uint32 `protobuf:"varint,20,opt,name=trimmed_count,json=trimmedCount,proto3" json:"trimmed_count,omitempty"`
 	TrimmedBytes uint64 `protobuf:"varint,21,opt,name=trimmed_bytes,json=trimmedBytes,proto3" json:"trimmed_bytes,omitempty"`
@@ -539,9 +539,9 @@ func (x *Batch) GetRecordCount() uint32 {
 	return 0
 }
 
-func (x *Batch) GetFrames() []byte {
+func (x *Batch) GetRecords() []byte {
 	if x != nil {
-		return x.Frames
+		return x.Records
 	}
 	return nil
 }
@@ -3015,10 +3015,10 @@ const file_internal_pb_storage_proto_rawDesc = "" +
 	"\n" +
 	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12'\n" +
 	"\x0fchunk_checksums\x18\x03 \x03(\x06R\x0echunkChecksums\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xea\x04\n" +
+	"\x06digest\x18\x04 \x01(\fR\x06digest\"\xec\x04\n" +
 	"\x05Batch\x12!\n" +
-	"\frecord_count\x18\x01 \x01(\rR\vrecordCount\x12\x16\n" +
-	"\x06frames\x18\x02 \x01(\fR\x06frames\x12!\n" +
+	"\frecord_count\x18\x01 \x01(\rR\vrecordCount\x12\x18\n" +
+	"\arecords\x18\x02 \x01(\fR\arecords\x12!\n" +
 	"\finline_bytes\x18\x03 \x01(\x04R\vinlineBytes\x12\x1f\n" +
 	"\vproducer_id\x18\x04 \x01(\x06R\n" +
 	"producerId\x12\x1a\n" +

@@ -143,10 +143,10 @@ func (m *Batch) CloneVT() *Batch {
 	r.TrimmedCount = m.TrimmedCount
 	r.TrimmedBytes = m.TrimmedBytes
 	r.StoresAttempt = m.StoresAttempt
-	if rhs := m.Frames; rhs != nil {
+	if rhs := m.Records; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.Frames = tmpBytes
+		r.Records = tmpBytes
 	}
 	if rhs := m.KeyHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1171,7 +1171,7 @@ func (this *Batch) EqualVT(that *Batch) bool {
 	if this.RecordCount != that.RecordCount {
 		return false
 	}
-	if string(this.Frames) != string(that.Frames) {
+	if string(this.Records) != string(that.Records) {
 		return false
 	}
 	if this.InlineBytes != that.InlineBytes {
@@ -3035,10 +3035,10 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if len(m.Frames) > 0 {
-		i -= len(m.Frames)
-		copy(dAtA[i:], m.Frames)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Frames)))
+	if len(m.Records) > 0 {
+		i -= len(m.Records)
+		copy(dAtA[i:], m.Records)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Records)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -5417,7 +5417,7 @@ func (m *Batch) SizeVT() (n int) {
 	if m.RecordCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordCount))
 	}
-	l = len(m.Frames)
+	l = len(m.Records)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -7200,7 +7200,7 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Frames", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -7227,9 +7227,9 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Frames = append(m.Frames[:0], dAtA[iNdEx:postIndex]...)
-			if m.Frames == nil {
-				m.Frames = []byte{}
+			m.Records = append(m.Records[:0], dAtA[iNdEx:postIndex]...)
+			if m.Records == nil {
+				m.Records = []byte{}
 			}
 			iNdEx = postIndex
 		case 3:
@@ -13504,7 +13504,7 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Frames", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -13531,7 +13531,7 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Frames = dAtA[iNdEx:postIndex]
+			m.Records = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {

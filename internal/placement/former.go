@@ -11,7 +11,7 @@ import (
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
-	"github.com/milvale/sidelog/internal/replica/logmerge"
+	"github.com/milvale/sidelog/internal/recovery/logmerge"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -166,10 +166,10 @@ func (s *Service) findSuccessors(ctx context.Context, storeIDs []uint64) []logme
 		if err != nil || identity.ClusterId != s.node.ClusterID() || slices.Contains(storeIDs, identity.StoreId) {
 			return nil
 		}
-		return func(ctx context.Context, request *pb.CopyRequest) (*pb.CopyResponse, error) {
+		return func(ctx context.Context, request *pb.SourceRequest) (*pb.SourceResponse, error) {
 			ctx, cancel := context.WithTimeout(ctx, chunkTimeout)
 			defer cancel()
-			return s.newCopySource(identity.StoreId, address)(ctx, request)
+			return s.newPeerSource(identity.StoreId, address)(ctx, request)
 		}
 	}), func(source logmerge.Source) bool { return source == nil })
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/milvale/sidelog/internal/job"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/overview"
-	"github.com/milvale/sidelog/internal/replica/logmerge"
+	"github.com/milvale/sidelog/internal/recovery/logmerge"
 	"github.com/milvale/sidelog/internal/security"
 )
 
@@ -66,7 +66,7 @@ type Node interface {
 	FenceGroup(ctx context.Context, groupID, recoveryID uint64) (summary *pb.ReplicaSummary, wasFenced bool, err error)
 	UnfenceGroup(ctx context.Context, groupID, recoveryID uint64) error
 	CloneReplica(ctx context.Context, request *pb.CloneRequest, peers ...logmerge.Source) (*api.RecoverGroupResponse, error)
-	ReadCopy(ctx context.Context, request *pb.CopyRequest) (*pb.CopyResponse, error)
+	ReadCopy(ctx context.Context, request *pb.SourceRequest) (*pb.SourceResponse, error)
 	SetSuccessorFinder(find func(ctx context.Context, storeIDs []uint64) []logmerge.Source)
 	ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error)
 	ListReplicaRange(ctx context.Context, firstID, lastID uint64) ([]*pb.ReplicaSummary, error)

@@ -17,12 +17,12 @@ import (
 
 type copySourcePeer struct {
 	metapb.UnimplementedPeerServer
-	copiesByGroupID map[uint64]*pb.LogCopy
+	copiesByGroupID map[uint64]*pb.SourceLog
 	response        *api.RecoverGroupResponse
 }
 
-func (p copySourcePeer) ReadCopy(_ context.Context, request *metapb.ReadCopyRequest) (*pb.CopyResponse, error) {
-	return &pb.CopyResponse{Copy: p.copiesByGroupID[request.Copy.GroupId]}, nil
+func (p copySourcePeer) ReadCopy(_ context.Context, request *metapb.ReadCopyRequest) (*pb.SourceResponse, error) {
+	return &pb.SourceResponse{Log: p.copiesByGroupID[request.Source.GroupId]}, nil
 }
 
 func (p copySourcePeer) RecoverReplica(context.Context, *metapb.RecoverReplicaRequest) (*api.RecoverGroupResponse, error) {
@@ -43,7 +43,7 @@ func startCopySource(t *testing.T, peer copySourcePeer) (s *Service, addresses m
 }
 
 // chooseSourceID returns the source for a recovery of group 4, which has replaced the groups 3 and 2.
-func chooseSourceID(t *testing.T, copies map[uint64]*pb.LogCopy) uint64 {
+func chooseSourceID(t *testing.T, copies map[uint64]*pb.SourceLog) uint64 {
 	s, addresses := startCopySource(t, copySourcePeer{copiesByGroupID: copies})
 	recovery, lastTerm, err := s.chooseSources(t.Context(), "g", []uint64{4}, []uint64{3, 2}, addresses)
 	require.NoError(t, err)
@@ -52,7 +52,7 @@ func chooseSourceID(t *testing.T, copies map[uint64]*pb.LogCopy) uint64 {
 }
 
 func TestRecoveryReadsAReplacedGroupOnlyWithoutACopyOfALaterGroup(t *testing.T) {
-	for expectedID, copies := range map[uint64]map[uint64]*pb.LogCopy{
+	for expectedID, copies := range map[uint64]map[uint64]*pb.SourceLog{
 		2: {2: {LastTerm: 9, LastIndex: 9}},
 		3: {2: {LastTerm: 9, LastIndex: 9}, 3: {LastTerm: 8, LastIndex: 8}},
 		4: {2: {LastTerm: 9, LastIndex: 9}, 3: {LastTerm: 8, LastIndex: 8}, 4: {LastTerm: 7, LastIndex: 7}},
@@ -64,17 +64,17 @@ func TestRecoveryReadsAReplacedGroupOnlyWithoutACopyOfALaterGroup(t *testing.T) 
 func TestRecoveryPrefersAReplacedGroupToAShorterPartialCopyOfItsSuccessor(t *testing.T) {
 	state := &pb.GroupState{Index: 30}
 	for name, test := range map[string]struct {
-		successor  *pb.LogCopy
+		successor  *pb.SourceLog
 		expectedID uint64
 	}{
-		"empty learner":              {&pb.LogCopy{LastTerm: 1, LastIndex: 1, State: state}, 2},
-		"lost store without entries": {&pb.LogCopy{}, 2},
-		"shorter learner":            {&pb.LogCopy{LastTerm: 5, LastIndex: 9, State: state}, 2},
-		"equal learner":              {&pb.LogCopy{LastTerm: 5, LastIndex: 10, State: state}, 4},
-		"longer with a lower term":   {&pb.LogCopy{LastTerm: 4, LastIndex: 20, State: state}, 4},
-		"shorter with a higher term": {&pb.LogCopy{LastTerm: 6, LastIndex: 9, State: state}, 4},
+		"empty learner":              {&pb.SourceLog{LastTerm: 1, LastIndex: 1, State: state}, 2},
+		"lost store without entries": {&pb.SourceLog{}, 2},
+		"shorter learner":            {&pb.SourceLog{LastTerm: 5, LastIndex: 9, State: state}, 2},
+		"equal learner":              {&pb.SourceLog{LastTerm: 5, LastIndex: 10, State: state}, 4},
+		"longer with a lower term":   {&pb.SourceLog{LastTerm: 4, LastIndex: 20, State: state}, 4},
+		"shorter with a higher term": {&pb.SourceLog{LastTerm: 6, LastIndex: 9, State: state}, 4},
 	} {
-		require.Equal(t, test.expectedID, chooseSourceID(t, map[uint64]*pb.LogCopy{2: {LastTerm: 5, LastIndex: 10}, 4: test.successor}), name)
+		require.Equal(t, test.expectedID, chooseSourceID(t, map[uint64]*pb.SourceLog{2: {LastTerm: 5, LastIndex: 10}, 4: test.successor}), name)
 	}
 }
 

@@ -161,7 +161,7 @@ func BenchmarkAppend(b *testing.B) {
 
 func runAppendBenchmark(b *testing.B, groupCount uint64) {
 	hosts, random := startBenchmarkHosts(b, groupCount), rand.New(rand.NewPCG(1, 2))
-	frames := pb.AppendRecordFrame(nil, nil, make([]byte, 256))
+	records := pb.AppendRecord(nil, nil, make([]byte, 256))
 	done := func(_ *Append, err *api.Error) {
 		if err != nil {
 			b.Fatal(err)
@@ -170,7 +170,7 @@ func runAppendBenchmark(b *testing.B, groupCount uint64) {
 	b.ReportAllocs()
 	for sequence := uint64(1); b.Loop(); sequence++ {
 		groupID := MetaGroupID + 1 + random.Uint64N(groupCount)
-		batch := &pb.Batch{RecordCount: 1, InlineBytes: 256, Frames: frames, ProducerId: 1, Sequence: sequence, MinSequence: sequence}
+		batch := &pb.Batch{RecordCount: 1, InlineBytes: 256, Records: records, ProducerId: 1, Sequence: sequence, MinSequence: sequence}
 		hosts[groupID%benchmarkStoreCount].postTask(benchmarkTask{append: &Append{Target: Target{GroupID: groupID}, Batch: batch, Done: done}})
 		if sequence%benchmarkRoundAppendCount != 0 {
 			continue

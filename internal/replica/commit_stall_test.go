@@ -18,7 +18,7 @@ func TestStalledLeaderFailsItsAppendsUntilAnEntryCommits(t *testing.T) {
 			hosts := startBenchmarkHosts(t, otherGroupID)
 			leader := &hosts[0]
 			startAppend := func(groupID, producerID uint64, done func(*Append, *api.Error)) {
-				batch := &pb.Batch{RecordCount: 1, Frames: pb.AppendRecordFrame(nil, nil, nil), ProducerId: producerID, Sequence: min(producerID, 1)}
+				batch := &pb.Batch{RecordCount: 1, Records: pb.AppendRecord(nil, nil, nil), ProducerId: producerID, Sequence: min(producerID, 1)}
 				leader.set.Append(&Append{Target: Target{GroupID: groupID}, Batch: batch, Done: done})
 			}
 			var delayedWrites [benchmarkStoreCount][]benchmarkTask

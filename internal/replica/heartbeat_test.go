@@ -38,7 +38,7 @@ func startAppends(t *testing.T) (leader, follower, lateFollower *benchmarkHost) 
 	runTicks(2, leader, follower, lateFollower)
 	for _, r := range leader.set.ordered {
 		if r.leader != nil {
-			batch := &pb.Batch{RecordCount: 1, Frames: pb.AppendRecordFrame(nil, nil, nil)}
+			batch := &pb.Batch{RecordCount: 1, Records: pb.AppendRecord(nil, nil, nil)}
 			leader.set.Append(&Append{Target: r.getTarget(), Batch: batch, Done: func(*Append, *api.Error) {}})
 		}
 	}

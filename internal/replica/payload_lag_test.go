@@ -28,7 +28,7 @@ func TestLaggingRefusalWaitsUntilARetryIsUseful(t *testing.T) {
 			leader, follower := &hosts[0], &hosts[1]
 			r := leader.set.replicas[groupID]
 			leader.set.Append(&Append{
-				Target: r.getTarget(), Batch: &pb.Batch{RecordCount: 1, Frames: pb.AppendRecordFrame(nil, nil, nil)}, Done: func(*Append, *api.Error) {},
+				Target: r.getTarget(), Batch: &pb.Batch{RecordCount: 1, Records: pb.AppendRecord(nil, nil, nil)}, Done: func(*Append, *api.Error) {},
 			})
 			leader.runTurn()
 			r.leader.findFollower(follower.set.StoreID).missingPayloadIndex = r.log.GetLast().Index

@@ -18,7 +18,7 @@ func TestLeaderTrimsProducersForAFollowerWithASmallerBudget(t *testing.T) {
 	for producerID := uint64(1); producerID <= producerCount; producerID++ {
 		for _, r := range leader.ordered {
 			if r.leader != nil {
-				batch := &pb.Batch{RecordCount: 1, Frames: pb.AppendRecordFrame(nil, nil, nil), ProducerId: producerID, Sequence: 1, MinSequence: 1}
+				batch := &pb.Batch{RecordCount: 1, Records: pb.AppendRecord(nil, nil, nil), ProducerId: producerID, Sequence: 1, MinSequence: 1}
 				options := &api.AppendOptions{Producer: &api.Producer{Id: producerID, Sequence: 1, MinSequence: 1, MinOffset: producerID - 1}}
 				leader.Append(&Append{Target: r.getTarget(), Batch: batch, Options: options, Done: func(_ *Append, err *api.Error) { require.Nil(t, err) }})
 			}

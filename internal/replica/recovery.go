@@ -10,45 +10,45 @@ import (
 // into a new group, of which one store is the only voter. Every copied entry
 // counts as committed. The group then grows like any other, by learners.
 
-// DescribeCopy passes done the replica's description, or nil without a replica, once all its entries and keys are in the log store.
-func (s *Set) DescribeCopy(groupID uint64, done func(*pb.LogCopy, *api.Error)) {
+// DescribeSource passes done the replica's description, or nil without a replica, once all its entries and keys are in the log store.
+func (s *Set) DescribeSource(groupID uint64, done func(*pb.SourceLog, *api.Error)) {
 	r := s.replicas[groupID]
 	if r == nil {
 		done(nil, nil)
 		return
 	}
-	var described *pb.LogCopy
+	var described *pb.SourceLog
 	r.runIsolated(r.process)
 	r.runIsolated(r.dropBlockedEntries)
 	r.runIsolated(func() {
-		described = r.log.DescribeCopy(&pb.Checkpoint{State: r.state.toProto(), Descriptors: r.descriptors})
+		described = r.log.DescribeSource(&pb.Checkpoint{State: r.state.toProto(), Descriptors: r.descriptors})
 	})
 	dropCount := r.getRare().damage.dropCount
 	s.submit(logstore.NewBarrier(groupID), writeCallback(func() {
 		if r.getRare().damage.dropCount != dropCount {
-			s.DescribeCopy(groupID, done) // described includes dropped entries.
+			s.DescribeSource(groupID, done) // described includes dropped entries.
 		} else if described != nil {
 			done(described, nil)
 		} else if stored, err := r.log.Reload(); err != nil { // After a panic only the durable state is valid (I14).
 			done(nil, api.AsError(err))
 		} else {
-			done(stored.Log.DescribeCopy(stored.Checkpoint), nil)
+			done(stored.Log.DescribeSource(stored.Checkpoint), nil)
 		}
 	}))
 }
 
-// CopyEntry returns the entry that takes the index of entry in the copy. The
+// CloneEntry returns the entry that takes the index of entry in the copy. The
 // former group's membership changes and its deletion become empty entries.
-func CopyEntry(entry *logstore.Entry) logstore.RaftEntry {
+func CloneEntry(entry *logstore.Entry) logstore.RaftEntry {
 	if entry.Raft.Type == logstore.EntryNormal && !entry.Body.Command.GetDelete() {
 		return entry.Raft
 	}
 	return logstore.RaftEntry{Index: entry.Index, Term: entry.Term}
 }
 
-// AddCopy starts a replica whose log is durable, and reports whether it did.
+// AddClone starts a replica whose log is durable, and reports whether it did.
 // It does not if placement has abandoned that group in the meantime.
-func (s *Set) AddCopy(stored logstore.StoredReplica) bool {
+func (s *Set) AddClone(stored logstore.StoredReplica) bool {
 	if s.tombstones[stored.Log.GroupID()] > 0 {
 		return false
 	}

@@ -63,7 +63,7 @@ func (s *sequencer) freesConsumedRecords(moved *api.Cursor) bool {
 	return moved.Offset == tail.NextOffset || share*float64(s.log.GetSize().TotalBytes()) >= disk.BlockBytes
 }
 
-// commandOverheadBytes is about what a command takes in a frame of many entries, besides its data.
+// commandOverheadBytes is about what a command takes in a transaction of many entries, besides its data.
 const commandOverheadBytes = 32
 
 func (r *replica) hasLowReserve() bool {

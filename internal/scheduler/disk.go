@@ -12,7 +12,7 @@ const (
 	periodShare, minTickWaitShare = 0.4, 0.6
 	// maxPeriod applies to high targets. A longer period would gain little bulk I/O, and limit the bytes that commits carry.
 	maxPeriod = 16 * time.Millisecond
-	// drainAllowance is how long after a tick bulk requests should end. The commit's frame is encoded and written meanwhile.
+	// drainAllowance is how long after a tick bulk requests should end. The commit's transaction is encoded and written meanwhile.
 	drainAllowance = 1500 * time.Microsecond
 	// A commit stops bulk I/O for basePausePeriods after its drain, and longer while Disk.pauseCredit lasts. That grows
 	// by the elapsed time divided by pauseCreditDivisor, up to maxPauseCreditPeriods.

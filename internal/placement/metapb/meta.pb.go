@@ -3353,7 +3353,7 @@ func (*RevokeNamesResponse) Descriptor() ([]byte, []int) {
 type ReadCopyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Recipient     *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
-	Copy          *pb.CopyRequest        `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	Source        *pb.SourceRequest      `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3395,9 +3395,9 @@ func (x *ReadCopyRequest) GetRecipient() *Recipient {
 	return nil
 }
 
-func (x *ReadCopyRequest) GetCopy() *pb.CopyRequest {
+func (x *ReadCopyRequest) GetSource() *pb.SourceRequest {
 	if x != nil {
-		return x.Copy
+		return x.Source
 	}
 	return nil
 }
@@ -4200,10 +4200,10 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x12RevokeNamesRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x1b\n" +
 	"\tgroup_ids\x18\x02 \x03(\x04R\bgroupIds\"\x15\n" +
-	"\x13RevokeNamesResponse\"\x7f\n" +
+	"\x13RevokeNamesResponse\"\x85\x01\n" +
 	"\x0fReadCopyRequest\x129\n" +
-	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x121\n" +
-	"\x04copy\x18\x02 \x01(\v2\x1d.sidelog.internal.CopyRequestR\x04copy\"\x8c\x01\n" +
+	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x127\n" +
+	"\x06source\x18\x02 \x01(\v2\x1f.sidelog.internal.SourceRequestR\x06source\"\x8c\x01\n" +
 	"\fFormerGroups\x124\n" +
 	"\x06groups\x18\x01 \x03(\v2\x1c.sidelog.internal.DescriptorR\x06groups\x12\x1d\n" +
 	"\n" +
@@ -4238,7 +4238,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\"?\n" +
 	"\x1cCountReachableStoresResponse\x12\x1f\n" +
 	"\vstore_count\x18\x01 \x01(\rR\n" +
-	"storeCount2\xb9\x0e\n" +
+	"storeCount2\xbb\x0e\n" +
 	"\x04Peer\x12C\n" +
 	"\x05Probe\x12\x1e.sidelog.internal.ProbeRequest\x1a\x1a.sidelog.internal.Identity\x12u\n" +
 	"\x14CountReachableStores\x12-.sidelog.internal.CountReachableStoresRequest\x1a..sidelog.internal.CountReachableStoresResponse\x12c\n" +
@@ -4256,8 +4256,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\vFindOrphans\x12\x1b.sidelog.internal.Recipient\x1a%.sidelog.internal.FindOrphansResponse\x12[\n" +
 	"\x0eRecoverReplica\x12'.sidelog.internal.RecoverReplicaRequest\x1a .sidelog.v1.RecoverGroupResponse\x12]\n" +
 	"\fFenceReplica\x12%.sidelog.internal.FenceReplicaRequest\x1a&.sidelog.internal.FenceReplicaResponse\x12O\n" +
-	"\x10GetRecoveryState\x12\x1a.sidelog.internal.Recovery\x1a\x1f.sidelog.internal.RecoveryState\x12M\n" +
-	"\bReadCopy\x12!.sidelog.internal.ReadCopyRequest\x1a\x1e.sidelog.internal.CopyResponse\x12O\n" +
+	"\x10GetRecoveryState\x12\x1a.sidelog.internal.Recovery\x1a\x1f.sidelog.internal.RecoveryState\x12O\n" +
+	"\bReadCopy\x12!.sidelog.internal.ReadCopyRequest\x1a .sidelog.internal.SourceResponse\x12O\n" +
 	"\x10ListFormerGroups\x12\x1b.sidelog.internal.Recipient\x1a\x1e.sidelog.internal.FormerGroups\x12T\n" +
 	"\vAdoptGroups\x12\x1e.sidelog.internal.FormerGroups\x1a%.sidelog.internal.AdoptGroupsResponse\x12f\n" +
 	"\x0fReserveJobBytes\x12(.sidelog.internal.ReserveJobBytesRequest\x1a).sidelog.internal.ReserveJobBytesResponse\x12Z\n" +
@@ -4354,11 +4354,11 @@ var file_internal_placement_metapb_meta_proto_goTypes = []any{
 	(*api.Overview)(nil),                 // 73: sidelog.v1.Overview
 	(*api.GroupOverview)(nil),            // 74: sidelog.v1.GroupOverview
 	(*pb.ReplicaCheck)(nil),              // 75: sidelog.internal.ReplicaCheck
-	(*pb.CopyRequest)(nil),               // 76: sidelog.internal.CopyRequest
+	(*pb.SourceRequest)(nil),             // 76: sidelog.internal.SourceRequest
 	(*pb.CloneRequest)(nil),              // 77: sidelog.internal.CloneRequest
 	(*api.Routes)(nil),                   // 78: sidelog.v1.Routes
 	(*api.RecoverGroupResponse)(nil),     // 79: sidelog.v1.RecoverGroupResponse
-	(*pb.CopyResponse)(nil),              // 80: sidelog.internal.CopyResponse
+	(*pb.SourceResponse)(nil),            // 80: sidelog.internal.SourceResponse
 }
 var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
 	60,  // 0: sidelog.internal.Store.state:type_name -> sidelog.v1.NodeState
@@ -4432,7 +4432,7 @@ var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
 	37,  // 68: sidelog.internal.CheckReplicasResponse.results:type_name -> sidelog.internal.CheckResult
 	7,   // 69: sidelog.internal.RevokeNamesRequest.recipient:type_name -> sidelog.internal.Recipient
 	7,   // 70: sidelog.internal.ReadCopyRequest.recipient:type_name -> sidelog.internal.Recipient
-	76,  // 71: sidelog.internal.ReadCopyRequest.copy:type_name -> sidelog.internal.CopyRequest
+	76,  // 71: sidelog.internal.ReadCopyRequest.source:type_name -> sidelog.internal.SourceRequest
 	61,  // 72: sidelog.internal.FormerGroups.groups:type_name -> sidelog.internal.Descriptor
 	7,   // 73: sidelog.internal.RecoverReplicaRequest.recipient:type_name -> sidelog.internal.Recipient
 	77,  // 74: sidelog.internal.RecoverReplicaRequest.clone:type_name -> sidelog.internal.CloneRequest
@@ -4479,7 +4479,7 @@ var file_internal_placement_metapb_meta_proto_depIdxs = []int32{
 	79,  // 115: sidelog.internal.Peer.RecoverReplica:output_type -> sidelog.v1.RecoverGroupResponse
 	49,  // 116: sidelog.internal.Peer.FenceReplica:output_type -> sidelog.internal.FenceReplicaResponse
 	47,  // 117: sidelog.internal.Peer.GetRecoveryState:output_type -> sidelog.internal.RecoveryState
-	80,  // 118: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.CopyResponse
+	80,  // 118: sidelog.internal.Peer.ReadCopy:output_type -> sidelog.internal.SourceResponse
 	43,  // 119: sidelog.internal.Peer.ListFormerGroups:output_type -> sidelog.internal.FormerGroups
 	44,  // 120: sidelog.internal.Peer.AdoptGroups:output_type -> sidelog.internal.AdoptGroupsResponse
 	31,  // 121: sidelog.internal.Peer.ReserveJobBytes:output_type -> sidelog.internal.ReserveJobBytesResponse

@@ -78,7 +78,7 @@ type PeerClient interface {
 	// FenceReplica is sent by the meta leader before RecoverReplica. Its recipient calls GetRecoveryState until the recovery has ended.
 	FenceReplica(ctx context.Context, in *FenceReplicaRequest, opts ...grpc.CallOption) (*FenceReplicaResponse, error)
 	GetRecoveryState(ctx context.Context, in *Recovery, opts ...grpc.CallOption) (*RecoveryState, error)
-	ReadCopy(ctx context.Context, in *ReadCopyRequest, opts ...grpc.CallOption) (*pb.CopyResponse, error)
+	ReadCopy(ctx context.Context, in *ReadCopyRequest, opts ...grpc.CallOption) (*pb.SourceResponse, error)
 	// ListFormerGroups returns the groups in the addressed node's lost stores.
 	ListFormerGroups(ctx context.Context, in *Recipient, opts ...grpc.CallOption) (*FormerGroups, error)
 	// AdoptGroups tells the leader of a recovered meta group of such groups.
@@ -257,9 +257,9 @@ func (c *peerClient) GetRecoveryState(ctx context.Context, in *Recovery, opts ..
 	return out, nil
 }
 
-func (c *peerClient) ReadCopy(ctx context.Context, in *ReadCopyRequest, opts ...grpc.CallOption) (*pb.CopyResponse, error) {
+func (c *peerClient) ReadCopy(ctx context.Context, in *ReadCopyRequest, opts ...grpc.CallOption) (*pb.SourceResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(pb.CopyResponse)
+	out := new(pb.SourceResponse)
 	err := c.cc.Invoke(ctx, Peer_ReadCopy_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -341,7 +341,7 @@ type PeerServer interface {
 	// FenceReplica is sent by the meta leader before RecoverReplica. Its recipient calls GetRecoveryState until the recovery has ended.
 	FenceReplica(context.Context, *FenceReplicaRequest) (*FenceReplicaResponse, error)
 	GetRecoveryState(context.Context, *Recovery) (*RecoveryState, error)
-	ReadCopy(context.Context, *ReadCopyRequest) (*pb.CopyResponse, error)
+	ReadCopy(context.Context, *ReadCopyRequest) (*pb.SourceResponse, error)
 	// ListFormerGroups returns the groups in the addressed node's lost stores.
 	ListFormerGroups(context.Context, *Recipient) (*FormerGroups, error)
 	// AdoptGroups tells the leader of a recovered meta group of such groups.
@@ -408,7 +408,7 @@ func (UnimplementedPeerServer) FenceReplica(context.Context, *FenceReplicaReques
 func (UnimplementedPeerServer) GetRecoveryState(context.Context, *Recovery) (*RecoveryState, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRecoveryState not implemented")
 }
-func (UnimplementedPeerServer) ReadCopy(context.Context, *ReadCopyRequest) (*pb.CopyResponse, error) {
+func (UnimplementedPeerServer) ReadCopy(context.Context, *ReadCopyRequest) (*pb.SourceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadCopy not implemented")
 }
 func (UnimplementedPeerServer) ListFormerGroups(context.Context, *Recipient) (*FormerGroups, error) {

@@ -1268,7 +1268,7 @@ func (m *ReadCopyRequest) CloneVT() *ReadCopyRequest {
 	}
 	r := new(ReadCopyRequest)
 	r.Recipient = m.Recipient.CloneVT()
-	r.Copy = m.Copy.CloneVT()
+	r.Source = m.Source.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3349,7 +3349,7 @@ func (this *ReadCopyRequest) EqualVT(that *ReadCopyRequest) bool {
 	if !this.Recipient.EqualVT(that.Recipient) {
 		return false
 	}
-	if !this.Copy.EqualVT(that.Copy) {
+	if !this.Source.EqualVT(that.Source) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7065,8 +7065,8 @@ func (m *ReadCopyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Copy != nil {
-		size, err := m.Copy.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Source != nil {
+		size, err := m.Source.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -8907,8 +8907,8 @@ func (m *ReadCopyRequest) SizeVT() (n int) {
 		l = m.Recipient.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Copy != nil {
-		l = m.Copy.SizeVT()
+	if m.Source != nil {
+		l = m.Source.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -17769,7 +17769,7 @@ func (m *ReadCopyRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Copy", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Source", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -17796,10 +17796,10 @@ func (m *ReadCopyRequest) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Copy == nil {
-				m.Copy = &pb.CopyRequest{}
+			if m.Source == nil {
+				m.Source = &pb.SourceRequest{}
 			}
-			if err := m.Copy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Source.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -173,7 +173,7 @@ func (m *pairedMember) tick() {
 func (m *pairedMember) propose() {
 	entry := &pb.Entry{TimeUnixMs: int64(m.c.stepCount)}
 	if m.c.drawBool(0.01) {
-		entry.Batches = []*pb.Batch{{Frames: make([]byte, maxMessageBytes/2)}}
+		entry.Batches = []*pb.Batch{{Records: make([]byte, maxMessageBytes/2)}}
 	}
 	data, _ := entry.MarshalVT()
 	err, expected := m.Propose(entry), m.oracle.Propose(data)

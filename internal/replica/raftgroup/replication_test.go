@@ -76,7 +76,7 @@ func TestUnacknowledgedAppendsAreBounded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := startLeader(t)
 			m.exchange(Envelope{Kind: KindAppendResponse, From: 3, Term: 2, Index: 2})
-			entry := &pb.Entry{Batches: []*pb.Batch{{Frames: make([]byte, test.entryBytes)}}}
+			entry := &pb.Entry{Batches: []*pb.Batch{{Records: make([]byte, test.entryBytes)}}}
 			sentCount := 0
 			for range 2 * test.expectedCount {
 				require.NoError(t, m.Propose(entry))

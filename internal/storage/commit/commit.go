@@ -3,16 +3,16 @@
 // Before a commit, each side file that the batch references is synced and has its durable name (I1).
 // Committer.Commit has all further steps. A crash after a step leaves:
 //
-//	the frame's sync    a frame that the next start replays, or drops if it is damaged; nobody has seen it
-//	the record's sync   a frame that the next start must replay or restore, or the store is lost (I7)
+//	the transaction's sync    a transaction that the next start replays, or drops if it is damaged; nobody has seen it
+//	the record's sync   a transaction that the next start must replay or restore, or the store is lost (I7)
 //	the publication     the same, because Pebble gets the batch without a sync
 //	the position        a marker that exposes any copy of the directory from before this commit (I7)
 //	the acknowledgement dropped side files without a reference, which the next start removes (I2)
 //
 // Each of these steps vouches for the previous one, so none of them overlap. One sync for both the
-// frame and its record could not tell a torn frame from a damaged one; journal/design/time-division.md has the numbers.
+// transaction and its record could not tell a torn transaction from a damaged one; journal/design/time-division.md has the numbers.
 // What needs no order runs beside them: the device drains while the batch is
-// encoded, and bulk I/O resumes while the frame is published and acknowledged.
+// encoded, and bulk I/O resumes while the transaction is published and acknowledged.
 package commit
 
 import (
@@ -24,8 +24,8 @@ import (
 
 // Batch is a list of writes that become durable together (I3).
 type Batch interface {
-	// Encode adds the entries to frame, and all other changes to metadata. If metadata stays empty, nothing is written.
-	Encode(frame *segmentlog.Frame, metadata *pebble.Batch) error
+	// Encode adds the entries to transaction, and all other changes to metadata. If metadata stays empty, nothing is written.
+	Encode(transaction *segmentlog.Transaction, metadata *pebble.Batch) error
 	// SavePosition records outside the main store that the batch is durable.
 	SavePosition() error
 	// Acknowledge releases the dropped side files. The writes complete when Commit returns.
@@ -36,9 +36,9 @@ type Batch interface {
 type Committer struct {
 	log  *segmentlog.Log
 	disk *scheduler.Disk
-	// frame and metadata are reused by every commit, so that their buffers grow only once.
-	frame    segmentlog.Frame
-	metadata *pebble.Batch
+	// transaction and metadata are reused by every commit, so that their buffers grow only once.
+	transaction segmentlog.Transaction
+	metadata    *pebble.Batch
 }
 
 // NewCommitter returns the Committer of log, which is on disk. metadata is an empty batch of the log's DB.
@@ -51,14 +51,14 @@ func (c *Committer) Commit(batch Batch) error {
 	c.disk.BeginCommit()
 	defer c.disk.EndCommit()
 	c.metadata.Reset()
-	if err := batch.Encode(&c.frame, c.metadata); err != nil {
+	if err := batch.Encode(&c.transaction, c.metadata); err != nil {
 		return err
 	}
 	if c.metadata.Empty() {
 		batch.Acknowledge()
 		return nil
 	}
-	synced, err := c.log.SyncFrame(&c.frame, c.metadata)
+	synced, err := c.log.SyncTransaction(&c.transaction, c.metadata)
 	if err != nil {
 		return err
 	}

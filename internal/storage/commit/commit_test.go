@@ -45,8 +45,8 @@ func (b *tracedBatch) addStep(name string) error {
 	return nil
 }
 
-func (b *tracedBatch) Encode(frame *segmentlog.Frame, metadata *pebble.Batch) error {
-	frame.AddEntry(1, 1, nil, []byte("entry"))
+func (b *tracedBatch) Encode(transaction *segmentlog.Transaction, metadata *pebble.Batch) error {
+	transaction.AddEntry(1, 1, nil, []byte("entry"))
 	return errors.Join(metadata.Set([]byte("value"), nil, nil), b.addStep("encode"))
 }
 

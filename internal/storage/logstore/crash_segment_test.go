@@ -61,7 +61,7 @@ var segmentScenarios = []struct {
 		truncate g3 before=2
 		commit
 		compact`, faultfs.OperationRemove, ".data"},
-	{"reuse of a segment with frames of the same size", interleavedLogs + `
+	{"reuse of a segment with transactions of the same size", interleavedLogs + `
 		truncate g2 before=4
 		truncate g3 before=4
 		commit
@@ -72,7 +72,7 @@ var segmentScenarios = []struct {
 		commit
 		append g2 index=7 term=2 9000
 		commit`, faultfs.OperationRename, ".log"},
-	{"restart with a torn frame before a new segment", interleavedLogs + `
+	{"restart with a torn transaction before a new segment", interleavedLogs + `
 		kill`, `
 		open
 		append g2 index=6 term=2 9000

@@ -141,7 +141,7 @@ func (k *keptStore) fillShard(writer *Writer, shard int) error {
 			log := k.logs[logIndex]
 			index := log.GetLast().Index + 1
 			fillKeptRecord(record, log.GroupID(), index)
-			batch.Frames = pb.AppendRecordFrame(batch.Frames[:0], nil, record)
+			batch.Records = pb.AppendRecord(batch.Records[:0], nil, record)
 			data, err := body.MarshalVT()
 			if err == nil {
 				err = log.Append([]RaftEntry{{Index: index, Term: 1, Data: data}})

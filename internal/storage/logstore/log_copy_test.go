@@ -23,12 +23,12 @@ func TestAbandonedCopyOmitsItsPendingEntries(t *testing.T) {
 				require.NoError(t, store.Commit(log.TakeWrite()))
 			}
 		}
-		write := log.AbandonCopy()
+		write := log.AbandonClone()
 		for _, op := range write.operations {
 			require.NotEqual(t, operationSetEntry, op.kind)
 		}
 		require.NoError(t, store.Commit(write))
-		page := pb.NewCopyResponse()
+		page := pb.NewSourceResponse()
 		require.NoError(t, store.ReadEntryPage(2, 1, page))
 		require.Empty(t, page.Entries)
 		require.NoError(t, store.Close())
@@ -56,6 +56,6 @@ func TestSalvageFindsATermWhoseEntriesAreLost(t *testing.T) {
 		require.NoError(t, db.Close())
 		summary, err := ReadSalvageSummary(t.Context(), Config{FS: fs, Logger: slog.New(slog.DiscardHandler)}, []string{"lost"})
 		require.NoError(t, err)
-		require.EqualValues(t, 7, summary.GetCopies()[2].FindLaterTermIndex(), name)
+		require.EqualValues(t, 7, summary.GetSourceLogs()[2].FindLaterTermIndex(), name)
 	}
 }

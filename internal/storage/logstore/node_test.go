@@ -313,16 +313,16 @@ func listKeys(log *Log) (records []*pb.KeyRecord, err error) {
 // moveEntriesToPebble stores all entries as format 1 did. No write may be pending.
 func (n *testNode) moveEntriesToPebble() {
 	s := n.store
-	frame, batch := &segmentlog.Frame{}, s.db.NewBatch()
+	transaction, batch := &segmentlog.Transaction{}, s.db.NewBatch()
 	for groupID, log := range n.logs {
 		first, last := log.GetBase().Index+1, log.GetLast().Index
 		require.NoError(n.t, s.VisitEntries(groupID, first, last, func(entry *Entry) bool {
 			require.NoError(n.t, batch.Set(makeKey(prefixEntry, groupID, entry.Index), entry.Encode(), nil))
-			frame.DropEntries(groupID, entry.Index, entry.Index)
+			transaction.DropEntries(groupID, entry.Index, entry.Index)
 			return true
 		}))
 	}
-	synced, err := s.segments.SyncFrame(frame, batch)
+	synced, err := s.segments.SyncTransaction(transaction, batch)
 	require.NoError(n.t, err)
 	recorded, err := synced.SyncRecord()
 	require.NoError(n.t, err)

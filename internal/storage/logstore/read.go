@@ -186,10 +186,10 @@ func (e *Entry) VisitRecordsFrom(offset uint64, visit func(*Entry, Record) bool)
 func (e *Entry) VisitRecords(visit func(Record) bool) (err error) {
 	record := Record{Offset: e.NextOffset - e.CountRecords()}
 	for _, record.Batch = range e.Body.Batches {
-		frames := record.Batch.Frames
+		records := record.Batch.Records
 		record.Offset += uint64(record.Batch.TrimmedCount)
 		for remaining := record.Batch.RecordCount - record.Batch.TrimmedCount; remaining > 0; remaining-- {
-			if record.Metadata, record.Data, frames, err = pb.ConsumeRecordFrame(frames); err != nil {
+			if record.Metadata, record.Data, records, err = pb.ConsumeRecord(records); err != nil {
 				return fmt.Errorf("%w: entry %d, offset %d: %w", ErrDamaged, e.Index, record.Offset, err)
 			}
 			record.BatchEnd = remaining == 1

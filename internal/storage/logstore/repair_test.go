@@ -76,7 +76,7 @@ func TestDamagedEntriesAreListedAndRepaired(t *testing.T) {
 		require.Zero(t, result.NextIndex)
 		suspects, err := n.store.ScrubSegments(func(int) error { return nil })
 		require.NoError(t, err)
-		if hasOneFrame := script == ""; hasOneFrame {
+		if hasOneTransaction := script == ""; hasOneTransaction {
 			require.Equal(t, []*pb.EntryRange{{First: 2, Last: 9}}, suspects[2])
 		} else {
 			require.Equal(t, expected, suspects[2])

@@ -176,8 +176,8 @@ func TestBallastIsNotReusedAfterAWriteError(t *testing.T) {
 	})
 }
 
-// On a file system that copies on write, the overwrite of the last frame needs free space.
-func TestStartReleasesABallastToWriteTheLastFrameAgain(t *testing.T) {
+// On a file system that copies on write, the overwrite of the last transaction needs free space.
+func TestStartReleasesABallastToWriteTheLastTransactionAgain(t *testing.T) {
 	runOnSegments(t, func(t *testing.T, n *testNode) {
 		time.Sleep(2 * time.Second) // The ballasts grow.
 		n.appendInterleaved(1, 100)

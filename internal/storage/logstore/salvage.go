@@ -23,7 +23,7 @@ import (
 //
 // It takes every version of every value, in any order, and ignores deletions, so a
 // missing part invalidates no other. That is safe because an entry is identified by its
-// index and term, a key record by its sequence, and all else only advances (pb.LogCopy.Merge).
+// index and term, a key record by its sequence, and all else only advances (pb.SourceLog.Merge).
 type Salvage struct {
 	fs     vfs.FS
 	logger *slog.Logger
@@ -33,9 +33,9 @@ type Salvage struct {
 	//	'q', group ID, sequence    -> pb.KeyRecord
 	index        *Store
 	segmentPaths []string
-	copies       map[uint64]*pb.LogCopy
+	copies       map[uint64]*pb.SourceLog
 	// keyTerms holds, during the scan, the CommittedIndexes of each group's key records, which alone make no copy.
-	keyTerms map[uint64]*pb.LogCopy
+	keyTerms map[uint64]*pb.SourceLog
 	// A group's replica was removed if its highest ID does not exceed its tombstone.
 	replicaIDs, tombstones map[uint64]uint64
 	values                 map[string][]byte
@@ -45,7 +45,7 @@ type Salvage struct {
 
 // SalvageSummary is the part of a Salvage that is in memory.
 type SalvageSummary interface {
-	GetCopies() map[uint64]*pb.LogCopy
+	GetSourceLogs() map[uint64]*pb.SourceLog
 	ListDeletedGroups() []uint64
 	GetLongestValue(name string) []byte
 }
@@ -87,7 +87,7 @@ func ReadSalvageSummary(ctx context.Context, config Config, directories []string
 // scanLostStores adds the entries and key records to index, unless that is nil.
 func scanLostStores(ctx context.Context, config Config, directories []string, index *Store) (*Salvage, error) {
 	s := &Salvage{
-		fs: config.FS, logger: config.Logger, index: index, copies: map[uint64]*pb.LogCopy{}, keyTerms: map[uint64]*pb.LogCopy{},
+		fs: config.FS, logger: config.Logger, index: index, copies: map[uint64]*pb.SourceLog{}, keyTerms: map[uint64]*pb.SourceLog{},
 		replicaIDs: map[uint64]uint64{}, tombstones: map[uint64]uint64{}, values: map[string][]byte{},
 	}
 	for _, directory := range directories {
@@ -95,11 +95,11 @@ func scanLostStores(ctx context.Context, config Config, directories []string, in
 			return nil, fmt.Errorf("read lost store %s: %w", directory, err)
 		}
 	}
-	maps.DeleteFunc(s.copies, func(groupID uint64, _ *pb.LogCopy) bool {
+	maps.DeleteFunc(s.copies, func(groupID uint64, _ *pb.SourceLog) bool {
 		return s.tombstones[groupID] >= max(s.replicaIDs[groupID], 1)
 	})
 	for groupID, described := range s.copies {
-		described.Merge(cmp.Or(s.keyTerms[groupID], &pb.LogCopy{}))
+		described.Merge(cmp.Or(s.keyTerms[groupID], &pb.SourceLog{}))
 	}
 	s.keyTerms = nil
 	return s, nil
@@ -108,8 +108,8 @@ func scanLostStores(ctx context.Context, config Config, directories []string, in
 // Close closes the temporary store. No read may be running.
 func (s *Salvage) Close() error { return s.index.Close() }
 
-// GetCopies returns the groups whose replica is not known to be removed, by ID. They must not be modified.
-func (s *Salvage) GetCopies() map[uint64]*pb.LogCopy { return s.copies }
+// GetSourceLogs returns the groups whose replica is not known to be removed, by ID. They must not be modified.
+func (s *Salvage) GetSourceLogs() map[uint64]*pb.SourceLog { return s.copies }
 
 // ListDeletedGroups returns the IDs of the groups that the lost stores knew to be deleted.
 func (s *Salvage) ListDeletedGroups() []uint64 {
@@ -119,9 +119,9 @@ func (s *Salvage) ListDeletedGroups() []uint64 {
 // GetLongestValue returns the longest version of a value of Write.SetValue, which is the latest if the value only grows.
 func (s *Salvage) GetLongestValue(name string) []byte { return s.values[name] }
 
-func (s *Salvage) mergeCopy(groupID uint64, part *pb.LogCopy) {
+func (s *Salvage) mergeCopy(groupID uint64, part *pb.SourceLog) {
 	if s.copies[groupID] == nil {
-		s.copies[groupID] = &pb.LogCopy{}
+		s.copies[groupID] = &pb.SourceLog{}
 	}
 	s.copies[groupID].Merge(part)
 }
@@ -132,7 +132,7 @@ func (s *Salvage) observeKeyTerm(groupID uint64, record *pb.KeyRecord) {
 		return
 	}
 	if s.keyTerms[groupID] == nil {
-		s.keyTerms[groupID] = &pb.LogCopy{}
+		s.keyTerms[groupID] = &pb.SourceLog{}
 	}
 	s.keyTerms[groupID].AddCommittedEntry(record.Result.GetIndex(), record.Result.GetTerm())
 }
@@ -181,7 +181,7 @@ func (s *Salvage) addEntry(groupID, index uint64, value []byte, location salvage
 	if err != nil {
 		return nil //nolint:nilerr // The entry counts as lost.
 	}
-	s.mergeCopy(groupID, &pb.LogCopy{LastIndex: index, LastTerm: header.Term, CommitIndex: header.commit})
+	s.mergeCopy(groupID, &pb.SourceLog{LastIndex: index, LastTerm: header.Term, CommitIndex: header.commit})
 	encoded, _ := binary.Append(nil, binary.LittleEndian, location) // It has a fixed size.
 	if location.SizeBytes == 0 {
 		encoded = append(encoded, value...)
@@ -211,8 +211,8 @@ func (s *Salvage) applyBatch() error {
 }
 
 // ReadEntryPage adds a page of the group's entries after afterIndex to response.
-func (s *Salvage) ReadEntryPage(groupID, afterIndex uint64, response *pb.CopyResponse) error {
-	page := pb.CopyPage{Response: response}
+func (s *Salvage) ReadEntryPage(groupID, afterIndex uint64, response *pb.SourceResponse) error {
+	page := pb.SourcePage{Response: response}
 	bounds := &pebble.IterOptions{LowerBound: makeKey(prefixSalvagedEntry, groupID, afterIndex+1), UpperBound: makeKey(prefixSalvagedEntry, groupID, math.MaxUint64)}
 	return scan(s.index.db, bounds, func(key, encoded []byte) error {
 		value, err := s.readEntry(encoded)
@@ -246,6 +246,6 @@ func (s *Salvage) readEntry(encoded []byte) ([]byte, error) {
 }
 
 // ReadKeyPage adds a page of the group's key records after afterSequence to response.
-func (s *Salvage) ReadKeyPage(groupID, afterSequence uint64, response *pb.CopyResponse) error {
+func (s *Salvage) ReadKeyPage(groupID, afterSequence uint64, response *pb.SourceResponse) error {
 	return s.index.ReadKeyPage(groupID, afterSequence, response)
 }

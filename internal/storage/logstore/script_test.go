@@ -207,7 +207,7 @@ func makeBatch(recordSizes []int, pattern string) *pb.Batch {
 	batch := &pb.Batch{RecordCount: uint32(len(recordSizes))}
 	for _, sizeBytes := range recordSizes {
 		record := bytes.Repeat([]byte(pattern), sizeBytes)[:sizeBytes]
-		batch.Frames = pb.AppendRecordFrame(batch.Frames, record[:sizeBytes/4], record[sizeBytes/4:])
+		batch.Records = pb.AppendRecord(batch.Records, record[:sizeBytes/4], record[sizeBytes/4:])
 		batch.InlineBytes += uint64(sizeBytes)
 	}
 	return batch

@@ -50,7 +50,7 @@ func (s *Store) ScrubEntries(groupID, firstIndex uint64, maxBytes int) (result S
 	return result, err
 }
 
-// ScrubSegments reads all segments sequentially, and returns by group the entries in frames that are altered or
+// ScrubSegments reads all segments sequentially, and returns by group the entries in transactions that are altered or
 // unreadable, even with an error. ScrubEntries tells which of them are damaged. pace is as in ScrubIndex.
 func (s *Store) ScrubSegments(pace func(sizeBytes int) error) (map[uint64][]*pb.EntryRange, error) {
 	return collectSuspects(func(visit entryVisitFunc) error { return s.segments.Scrub(false, pace, visit) })

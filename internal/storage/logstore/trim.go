@@ -14,7 +14,7 @@ import (
 )
 
 // A truncation drops whole entries, so each group's first entry can keep truncated records. A Trimmer replaces
-// that entry with a copy that lacks their frames. The copy changes the group's state and totals as the original
+// that entry with a copy that lacks them. The copy changes the group's state and totals as the original
 // did, so it may reach any replica. One that has yet to learn of the truncation refuses to read those records.
 
 const (
@@ -59,16 +59,16 @@ func (e *Entry) sumBytesBefore(offset uint64) (sizeBytes uint64, err error) {
 	return sizeBytes, err
 }
 
-// marshalTrimmedBody returns the entry's data without the frames of the records below offset.
+// marshalTrimmedBody returns the entry's data without the records below offset.
 func (e *Entry) marshalTrimmedBody(offset uint64) ([]byte, error) {
 	body, next := e.Body.CloneVT(), e.NextOffset-e.CountRecords()
 	for _, batch := range body.Batches {
 		for ; batch.TrimmedCount < batch.RecordCount && next+uint64(batch.TrimmedCount) < offset; batch.TrimmedCount++ {
-			metadata, data, rest, err := pb.ConsumeRecordFrame(batch.Frames)
+			metadata, data, rest, err := pb.ConsumeRecord(batch.Records)
 			if err != nil {
 				return nil, err
 			}
-			batch.Frames, batch.TrimmedBytes = rest, batch.TrimmedBytes+uint64(len(metadata)+len(data))
+			batch.Records, batch.TrimmedBytes = rest, batch.TrimmedBytes+uint64(len(metadata)+len(data))
 		}
 		next += uint64(batch.RecordCount)
 	}

@@ -107,8 +107,8 @@ func TestChecksumCoversExactlyTheRetainedRecordsOfTheFirstEntry(t *testing.T) {
 	require.Equal(t, expected.String(), n.recountFirstEntry().String())
 
 	n.damageEntries(trimmed)
-	frames := original.Body.Batches[0].Frames
-	frames[len(frames)-1]++
+	records := original.Body.Batches[0].Records
+	records[len(records)-1]++
 	n.requireRepairedCount(1, original)
 	require.NotEqual(t, expected.LogChecksum, n.recountFirstEntry().LogChecksum)
 }
@@ -192,7 +192,7 @@ func TestLocateRecordReturnsTheOriginalTimeOfARestoredRecord(t *testing.T) {
 	t.Parallel()
 	n := startTestNode(t)
 	n.runScript("create g2\ncommit")
-	batch := &pb.Batch{RecordCount: 1, Frames: pb.AppendRecordFrame(nil, nil, nil)}
+	batch := &pb.Batch{RecordCount: 1, Records: pb.AppendRecord(nil, nil, nil)}
 	data, err := (&pb.Entry{TimeUnixMs: 2000, RestoredTimeUnixMs: new(int64(1000)), Batches: []*pb.Batch{batch}}).MarshalVT()
 	require.NoError(t, err)
 	log := n.logs[2]

@@ -19,7 +19,7 @@ type discardingFile struct{ vfs.File }
 
 func (discardingFile) Write(data []byte) (int, error) { return len(data), nil }
 
-// BenchmarkCommit measures the CPU time and the size of a frame with entries of 300 bytes in 20,000 groups, without I/O.
+// BenchmarkCommit measures the CPU time and the size of a transaction with entries of 300 bytes in 20,000 groups, without I/O.
 func BenchmarkCommit(b *testing.B) {
 	const groupCount = 20_000
 	fs := vfs.NewMem()
@@ -33,14 +33,14 @@ func BenchmarkCommit(b *testing.B) {
 	require.NoError(b, err)
 	defer l.Close()
 	require.NoError(b, l.Activate(7))
-	frame, batch, value, entryCount := &Frame{}, db.NewBatch(), make([]byte, 300), uint64(0)
-	for frameCount := 0; b.Loop(); frameCount++ {
-		for range 50 + frameCount%100 {
-			frame.AddEntry(1+entryCount%groupCount, 100_000+entryCount/groupCount, nil, value)
+	transaction, batch, value, entryCount := &Transaction{}, db.NewBatch(), make([]byte, 300), uint64(0)
+	for transactionCount := 0; b.Loop(); transactionCount++ {
+		for range 50 + transactionCount%100 {
+			transaction.AddEntry(1+entryCount%groupCount, 100_000+entryCount/groupCount, nil, value)
 			entryCount++
 		}
 		batch.Reset()
-		require.NoError(b, l.Commit(frame, batch))
+		require.NoError(b, l.Commit(transaction, batch))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(entryCount), "ns/entry")
 	b.ReportMetric(float64(l.GetSizeBytes())/float64(entryCount), "bytes/entry")

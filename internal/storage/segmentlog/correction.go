@@ -7,11 +7,11 @@ import (
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
-// correctEntries undoes, in memory, one altered byte in each entry of a frame with a valid
-// header, and reports whether the body's checksum then matches. It serves the frames of
+// correctEntries undoes, in memory, one altered byte in each entry of a transaction with a valid
+// header, and reports whether the body's checksum then matches. It serves the transactions of
 // which no summary exists: the last one, and those of format 2. Their batches have no
 // checksum of their own, so only the whole body can show that a vote is unaltered.
-func (f *storedFrame) correctEntries(seed uint64) bool {
+func (f *storedTransaction) correctEntries(seed uint64) bool {
 	if int64(len(f.data)) < f.getBodyEnd() || f.decodeOperations() != nil {
 		return false
 	}

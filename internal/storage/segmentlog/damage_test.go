@@ -13,8 +13,8 @@ import (
 	"github.com/milvale/sidelog/internal/storage/faultfs"
 )
 
-// commitFrames commits frames of one page, each with one entry.
-func (l *testLog) commitFrames(count int) {
+// commitTransactions commits transactions of one page, each with one entry.
+func (l *testLog) commitTransactions(count int) {
 	for range count {
 		l.addEntries(1, 1, 1000)
 		l.commit()
@@ -22,37 +22,37 @@ func (l *testLog) commitFrames(count int) {
 }
 
 const (
-	framesPerSegment = testSegmentBytes / pageBytes
-	// batchOffset lies in the batch of each of these frames.
+	transactionsPerSegment = testSegmentBytes / pageBytes
+	// batchOffset lies in the batch of each of these transactions.
 	batchOffset = 1050
 )
 
-// Pebble's WAL is not synced, so without a tail file only the frames themselves show what was acknowledged.
-func TestInvalidFrameBeforeValidOneIsDamage(t *testing.T) {
+// Pebble's WAL is not synced, so without a tail file only the transactions themselves show what was acknowledged.
+func TestInvalidTransactionBeforeValidOneIsDamage(t *testing.T) {
 	l := startTestLog(t)
 	l.omitsTailRecords = true
 	l.omitsSummaries = true
-	l.commitFrames(framesPerSegment + 3)
-	for frameIndex := range framesPerSegment + 3 {
+	l.commitTransactions(transactionsPerSegment + 3)
+	for transactionIndex := range transactionsPerSegment + 3 {
 		for _, offset := range []int64{0, 9, 17, 33, batchOffset} {
 			image := l.loadCrashImage(1)
-			image.flipBit(l.listSegmentPaths()[frameIndex/framesPerSegment], int64(frameIndex%framesPerSegment)*pageBytes+offset)
-			if err := image.open(); frameIndex < framesPerSegment+2 {
-				require.ErrorIs(t, err, ErrDamaged, "frame %d, offset %d", frameIndex, offset)
+			image.flipBit(l.listSegmentPaths()[transactionIndex/transactionsPerSegment], int64(transactionIndex%transactionsPerSegment)*pageBytes+offset)
+			if err := image.open(); transactionIndex < transactionsPerSegment+2 {
+				require.ErrorIs(t, err, ErrDamaged, "transaction %d, offset %d", transactionIndex, offset)
 				continue
 			}
-			require.NotNil(t, image.Log, "the last frame may be torn")
-			image.groups[1] = modelGroup{1, l.groups[1].entries[:frameIndex]}
+			require.NotNil(t, image.Log, "the last transaction may be torn")
+			image.groups[1] = modelGroup{1, l.groups[1].entries[:transactionIndex]}
 			image.requireConsistent()
 			image.close()
 		}
 	}
 }
 
-func TestLostLastFrameIsDamageIfPebbleHasIt(t *testing.T) {
+func TestLostLastTransactionIsDamageIfPebbleHasIt(t *testing.T) {
 	l := startTestLog(t)
 	l.omitsTailRecords = true
-	l.commitFrames(3)
+	l.commitTransactions(3)
 	l.close()
 	l.flipBit(l.listSegmentPaths()[0], 2*pageBytes+batchOffset)
 	require.ErrorIs(t, l.open(), ErrDamaged)
@@ -60,11 +60,11 @@ func TestLostLastFrameIsDamageIfPebbleHasIt(t *testing.T) {
 
 func TestMissingSegmentIsDamage(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(framesPerSegment)
+	l.commitTransactions(transactionsPerSegment)
 	l.compact()
-	l.commitFrames(framesPerSegment + 1)
+	l.commitTransactions(transactionsPerSegment + 1)
 	l.writeCheckpoint()
-	l.commitFrames(2 * framesPerSegment)
+	l.commitTransactions(2 * transactionsPerSegment)
 	paths := l.listSegmentPaths()
 	require.Len(t, paths, 5)
 	for i, path := range paths[:len(paths)-1] {
@@ -75,7 +75,7 @@ func TestMissingSegmentIsDamage(t *testing.T) {
 			continue
 		}
 		require.NoError(t, image.open(), path)
-		require.Len(t, image.listDamaged(1), framesPerSegment)
+		require.Len(t, image.listDamaged(1), transactionsPerSegment)
 		image.repairGroup(1)
 		image.requireConsistent()
 		image.requireNoLeak()
@@ -84,7 +84,7 @@ func TestMissingSegmentIsDamage(t *testing.T) {
 
 func TestAlteredEntryIsNeitherReadNorCopied(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(3)
+	l.commitTransactions(3)
 	l.writeCheckpoint()
 	l.flipBit(l.listSegmentPaths()[0], pageBytes+500)
 	var damage *DamagedEntryError
@@ -98,14 +98,14 @@ func TestAlteredEntryIsNeitherReadNorCopied(t *testing.T) {
 	l.requireNoLeak()
 }
 
-// The frames of the former segment lie at the offsets where the new one's would.
-func TestStaleFramesOfReusedSegmentAreIgnored(t *testing.T) {
+// The transactions of the former segment lie at the offsets where the new one's would.
+func TestStaleTransactionsOfReusedSegmentAreIgnored(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(framesPerSegment + 1)
-	l.dropPrefix(1, framesPerSegment)
+	l.commitTransactions(transactionsPerSegment + 1)
+	l.dropPrefix(1, transactionsPerSegment)
 	l.commit()
 	l.writeCheckpoint()
-	l.commitFrames(framesPerSegment)
+	l.commitTransactions(transactionsPerSegment)
 	require.Len(t, l.listSegmentPaths(), 2)
 	require.EqualValues(t, 2*testSegmentBytes, l.GetSizeBytes())
 	image := l.loadCrashImage(1)
@@ -113,10 +113,10 @@ func TestStaleFramesOfReusedSegmentAreIgnored(t *testing.T) {
 	image.requireConsistent()
 }
 
-// After a failed sync the next process reads the frame from the page cache, and its peers may then count on it.
-func TestReplayedFrameIsDurable(t *testing.T) {
+// After a failed sync the next process reads the transaction from the page cache, and its peers may then count on it.
+func TestReplayedTransactionIsDurable(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(1)
+	l.commitTransactions(1)
 	l.injectError(faultfs.OperationSync, "segment-*")
 	l.addEntries(1, 1, 1000)
 	require.ErrorIs(t, l.tryCommit(), syscall.EIO)
@@ -131,7 +131,7 @@ func TestReplayedFrameIsDurable(t *testing.T) {
 func TestFailedRewriteKeepsItsVictims(t *testing.T) {
 	for _, operation := range []faultfs.Operation{faultfs.OperationCreate, faultfs.OperationWrite, faultfs.OperationSync} {
 		l := startTestLog(t)
-		l.commitFrames(3)
+		l.commitTransactions(3)
 		l.injectError(operation, "*.data")
 		require.ErrorIs(t, l.Compact(t.Context()), syscall.EIO)
 		require.NoError(t, l.config.GetFailure())
@@ -146,8 +146,8 @@ func TestFailedRewriteKeepsItsVictims(t *testing.T) {
 // The main store's file system hides a failed sync from Pebble, and reports it through GetFailure.
 func TestCheckpointFreesNothingAfterFailure(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(2*framesPerSegment + 1)
-	l.dropPrefix(1, 2*framesPerSegment)
+	l.commitTransactions(2*transactionsPerSegment + 1)
+	l.dropPrefix(1, 2*transactionsPerSegment)
 	l.commit()
 	failure := errors.New("sync failed")
 	l.fs.SetObserver(func(event faultfs.Event) {
@@ -164,8 +164,8 @@ func TestReadOnlyLogReplaysInMemory(t *testing.T) {
 	require.NoError(t, l.config.DB.Set([]byte("a1"), nil, pebble.Sync))
 	batch := l.config.DB.NewBatch()
 	require.NoError(t, errors.Join(batch.DeleteRange([]byte("a"), []byte("b"), nil), batch.Set([]byte("b"), nil, nil)))
-	require.NoError(t, l.Commit(&l.frame, batch))
-	l.commitFrames(3)
+	require.NoError(t, l.Commit(&l.transaction, batch))
+	l.commitTransactions(3)
 	image := l.loadCrashImage(1)
 	image.config.ReadOnly = true
 	require.NoError(t, image.open())

@@ -10,38 +10,38 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// FuzzReplay alters a range of a segment. Unless that reaches the last frame, the log is whole or the store is lost.
+// FuzzReplay alters a range of a segment. Unless that reaches the last transaction, the log is whole or the store is lost.
 func FuzzReplay(f *testing.F) {
 	f.Add(uint64(1), true, uint16(0), []byte{1})
 	f.Add(uint64(2), true, uint16(100), bytes.Repeat([]byte{0xff}, 400))
 	f.Add(uint64(3), false, uint16(50), []byte{1, 2})
 	f.Fuzz(func(t *testing.T, seed uint64, hasSummaries bool, position uint16, mask []byte) {
 		fixture := newReplayFixture(t, seed, hasSummaries)
-		ends := fixture.frameEnds
+		ends := fixture.transactionEnds
 		offset := ends[0] + int(position)%(len(fixture.data)-ends[0])
 		firstAltered, _ := slices.BinarySearch(ends, offset+1)
 		lastAltered, _ := slices.BinarySearch(ends, offset+len(mask))
-		switch frameCount, _ := fixture.replayAltered(offset, mask); {
-		case frameCount == 0:
-			require.True(t, !hasSummaries || lastAltered > firstAltered, "damage to one frame lost the store")
+		switch transactionCount, _ := fixture.replayAltered(offset, mask); {
+		case transactionCount == 0:
+			require.True(t, !hasSummaries || lastAltered > firstAltered, "damage to one transaction lost the store")
 		case lastAltered < len(ends)-1:
-			require.Len(t, ends, frameCount)
+			require.Len(t, ends, transactionCount)
 		default:
-			require.GreaterOrEqual(t, frameCount, firstAltered)
+			require.GreaterOrEqual(t, transactionCount, firstAltered)
 		}
 	})
 }
 
-// FuzzDecodeFrame gives arbitrary operations and summaries valid checksums.
-func FuzzDecodeFrame(f *testing.F) {
-	var valid Frame
+// FuzzDecodeTransaction gives arbitrary operations and summaries valid checksums.
+func FuzzDecodeTransaction(f *testing.F) {
+	var valid Transaction
 	valid.AddEntry(1, 2, nil, []byte("value"))
 	valid.DropEntries(1, 1, 1)
-	f.Add(valid.data[headerBytes:], appendSummary(nil, frameSummary{1, 64, 128, valid.operations, []byte("batch")}))
+	f.Add(valid.data[headerBytes:], appendSummary(nil, transactionSummary{1, 64, 128, valid.operations, []byte("batch")}))
 	f.Fuzz(func(t *testing.T, operations, encodedSummary []byte) {
-		frame, stored := Frame{data: append(make([]byte, headerBytes), operations...)}, storedFrame{}
-		frame.addSummary(encodedSummary)
-		isValid, err := stored.readFrom(bytes.NewReader(frame.encode(7, 1, 0, frameAlignment)), 7, 0)
+		transaction, stored := Transaction{data: append(make([]byte, headerBytes), operations...)}, storedTransaction{}
+		transaction.addSummary(encodedSummary)
+		isValid, err := stored.readFrom(bytes.NewReader(transaction.encode(7, 1, 0, transactionAlignment)), 7, 0)
 		require.True(t, isValid)
 		if err != nil {
 			require.ErrorIs(t, err, ErrDamaged)

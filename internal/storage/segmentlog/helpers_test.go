@@ -50,14 +50,14 @@ type testLog struct {
 	config                              Config
 	failure                             atomic.Pointer[error]
 	space                               atomic.Pointer[Space]
-	frame                               Frame
+	transaction                         Transaction
 	scheduledReadCount, droppedRowBytes atomic.Int64
 	version                             int
 	groups                              map[uint64]modelGroup
 	// omitsTailRecords makes commit write like a release that has no tail file.
 	omitsTailRecords bool
-	// omitsSummaries makes it write frames of format 2, and endsWithEmptyFrame commits of format 3 as release a8ff57eb did.
-	omitsSummaries, endsWithEmptyFrame bool
+	// omitsSummaries makes it write transactions of format 2, and endsWithEmptyTransaction commits of format 3 as release a8ff57eb did.
+	omitsSummaries, endsWithEmptyTransaction bool
 }
 
 func newTestLog(t *testing.T, base vfs.FS) *testLog {
@@ -142,7 +142,7 @@ func (l *testLog) addEntries(groupID uint64, count, sizeBytes int) {
 	for range count {
 		l.version++
 		entry := modelEntry{l.version, sizeBytes}
-		l.frame.AddEntry(groupID, group.getNext(), nil, entry.makeValue())
+		l.transaction.AddEntry(groupID, group.getNext(), nil, entry.makeValue())
 		group.entries = append(group.entries, entry)
 	}
 	l.groups[groupID] = group
@@ -150,14 +150,14 @@ func (l *testLog) addEntries(groupID uint64, count, sizeBytes int) {
 
 func (l *testLog) dropPrefix(groupID uint64, count int) {
 	if group := l.groups[groupID]; count > 0 {
-		l.frame.DropEntries(groupID, group.first, group.first+uint64(count)-1)
+		l.transaction.DropEntries(groupID, group.first, group.first+uint64(count)-1)
 		l.groups[groupID] = modelGroup{group.first + uint64(count), group.entries[count:]}
 	}
 }
 
 func (l *testLog) dropSuffix(groupID uint64, count int) {
 	if group := l.groups[groupID]; count > 0 {
-		l.frame.DropEntries(groupID, group.getNext()-uint64(count), group.getNext()-1)
+		l.transaction.DropEntries(groupID, group.getNext()-uint64(count), group.getNext()-1)
 		l.groups[groupID] = modelGroup{group.first, slices.Clip(group.entries[:len(group.entries)-count])}
 	}
 }
@@ -175,7 +175,7 @@ func (l *testLog) commitBatch(batch *pebble.Batch) error {
 	if l.omitsTailRecords {
 		return l.commitWithoutTailRecord(batch)
 	}
-	return l.Commit(&l.frame, batch)
+	return l.Commit(&l.transaction, batch)
 }
 
 func (l *testLog) commit() { require.NoError(l.t, l.tryCommit()) }
@@ -275,8 +275,8 @@ func (l *testLog) injectError(operation faultfs.Operation, pathPattern string) {
 }
 
 // Commit runs the log's steps of commit.Committer.Commit.
-func (l *Log) Commit(frame *Frame, batch *pebble.Batch) error {
-	synced, err := l.SyncFrame(frame, batch)
+func (l *Log) Commit(transaction *Transaction, batch *pebble.Batch) error {
+	synced, err := l.SyncTransaction(transaction, batch)
 	if err != nil {
 		return err
 	}

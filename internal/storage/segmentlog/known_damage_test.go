@@ -8,9 +8,9 @@ import (
 	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
-func TestTwoAdjacentDamagedFramesLoseNoStore(t *testing.T) {
+func TestTwoAdjacentDamagedTransactionsLoseNoStore(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(6)
+	l.commitTransactions(6)
 	image := l.loadCrashImage(1)
 	image.writeAt(l.listSegmentPaths()[0], make([]byte, 2*pageBytes), pageBytes)
 	err := image.open()

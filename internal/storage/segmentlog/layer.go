@@ -102,20 +102,20 @@ func (c *groupChanges) add(index uint64, l location) error {
 	return nil
 }
 
-// layer indexes the frames between two checkpoints.
+// layer indexes the transactions between two checkpoints.
 type layer struct {
-	groups     map[uint64]*groupChanges
-	frameBytes int64
-	entryCount int
-	hasDrops   bool
+	groups           map[uint64]*groupChanges
+	transactionBytes int64
+	entryCount       int
+	hasDrops         bool
 }
 
 func newLayer(groupCount int) *layer {
 	return &layer{groups: make(map[uint64]*groupChanges, groupCount)}
 }
 
-func (y *layer) applyFrame(operations []operation, segment uint64, frameOffset, frameBytes int64) (err error) {
-	y.frameBytes += frameBytes
+func (y *layer) applyTransaction(operations []operation, segment uint64, transactionOffset, transactionBytes int64) (err error) {
+	y.transactionBytes += transactionBytes
 	for _, op := range operations {
 		changes := y.groups[op.groupID]
 		if changes == nil {
@@ -126,7 +126,7 @@ func (y *layer) applyFrame(operations []operation, segment uint64, frameOffset, 
 			y.hasDrops, err = true, changes.drop(op.indexRange)
 		} else {
 			y.entryCount++
-			err = changes.add(op.first, location{segment, uint32(frameOffset) + op.offset, op.sizeBytes})
+			err = changes.add(op.first, location{segment, uint32(transactionOffset) + op.offset, op.sizeBytes})
 		}
 		if err != nil {
 			return fmt.Errorf("group %d: %w", op.groupID, err)

@@ -2,8 +2,8 @@ package segmentlog
 
 import "github.com/zeebo/xxh3"
 
-// FrameLayout locates the parts of a frame in its segment, for fault injection.
-type FrameLayout struct {
+// TransactionLayout locates the parts of a transaction in its segment, for fault injection.
+type TransactionLayout struct {
 	// Sequence is 0 in a segment that is never replayed.
 	Sequence uint64
 	// The header, operations, batch and padding each end where the next part starts.
@@ -18,39 +18,39 @@ type OperationLayout struct {
 	Offset, ValueOffset, End       int64
 }
 
-// ListFrames returns the consecutive frames at the start of a segment's content. It
+// ListTransactions returns the consecutive transactions at the start of a segment's content. It
 // lacks the salt, so it accepts a damaged or stale header that is well-formed.
-func ListFrames(content []byte) (frames []FrameLayout) {
-	for offset := int64(0); offset < int64(len(content)); offset = frames[len(frames)-1].End {
-		stored := storedFrame{data: content[offset:]}
-		stored.frameHeader, _ = decodeHeader(stored.data, 0, offset)
+func ListTransactions(content []byte) (transactions []TransactionLayout) {
+	for offset := int64(0); offset < int64(len(content)); offset = transactions[len(transactions)-1].End {
+		stored := storedTransaction{data: content[offset:]}
+		stored.transactionHeader, _ = decodeHeader(stored.data, 0, offset)
 		if stored.sequence&survivorFlag != 0 {
 			stored.sequence = 0
 		}
 		usedBytes := headerBytes + stored.operationBytes + stored.metadataBytes
-		isConsecutive := len(frames) == 0 || frames[0].Sequence == 0 || stored.sequence == frames[len(frames)-1].Sequence+1
-		if !isConsecutive || usedBytes == headerBytes || usedBytes > stored.frameBytes {
+		isConsecutive := len(transactions) == 0 || transactions[0].Sequence == 0 || stored.sequence == transactions[len(transactions)-1].Sequence+1
+		if !isConsecutive || usedBytes == headerBytes || usedBytes > stored.transactionBytes {
 			break
 		}
 		if end := int64(len(content)); offset+usedBytes > end {
-			// The file ends within a torn frame, whose bytes are not unused.
-			return append(frames, FrameLayout{Sequence: stored.sequence, Offset: offset, OperationsOffset: end, BatchOffset: end, PaddingOffset: end, End: end})
+			// The file ends within a torn transaction, whose bytes are not unused.
+			return append(transactions, TransactionLayout{Sequence: stored.sequence, Offset: offset, OperationsOffset: end, BatchOffset: end, PaddingOffset: end, End: end})
 		}
-		frame := FrameLayout{
+		transaction := TransactionLayout{
 			Sequence: stored.sequence, Offset: offset, OperationsOffset: offset + headerBytes, BatchOffset: offset + headerBytes + stored.operationBytes,
-			PaddingOffset: offset + usedBytes, End: offset + min(stored.frameBytes, int64(len(stored.data))),
+			PaddingOffset: offset + usedBytes, End: offset + min(stored.transactionBytes, int64(len(stored.data))),
 			HasIntactBody: xxh3.Hash(stored.data[headerBytes:usedBytes]) == stored.bodyChecksum,
 		}
-		_ = stored.decodeOperations() // A torn frame keeps the operations before the malformed one.
+		_ = stored.decodeOperations() // A torn transaction keeps the operations before the malformed one.
 		for _, op := range stored.operations {
 			layout := OperationLayout{GroupID: op.groupID, FirstIndex: op.first, LastIndex: op.last}
 			if _, _, value, _, isEntry := consumeEntry(stored.data[op.offset:][:op.sizeBytes]); isEntry {
 				layout.Offset, layout.End = offset+int64(op.offset), offset+int64(op.offset+op.sizeBytes)
 				layout.ValueOffset = layout.End - int64(len(value))
 			}
-			frame.Operations = append(frame.Operations, layout)
+			transaction.Operations = append(transaction.Operations, layout)
 		}
-		frames = append(frames, frame)
+		transactions = append(transactions, transaction)
 	}
-	return frames
+	return transactions
 }

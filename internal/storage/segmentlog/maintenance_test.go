@@ -87,7 +87,7 @@ func TestIdleLogFreesItsRecycledAndLastSegments(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		l, _ := startMaintainedLog(t)
-		l.commitFrames(1000)
+		l.commitTransactions(1000)
 		l.dropPrefix(1, 999)
 		l.commit()
 		time.Sleep(30 * time.Second)
@@ -107,7 +107,7 @@ func TestReplayIsBounded(t *testing.T) {
 		}
 		image := l.loadCrashImage(1)
 		require.NoError(t, image.open())
-		require.LessOrEqual(t, image.active.frameBytes, checkpointSegmentCount*l.config.SegmentBytes)
+		require.LessOrEqual(t, image.active.transactionBytes, checkpointSegmentCount*l.config.SegmentBytes)
 		image.requireConsistent()
 	})
 }
@@ -119,7 +119,7 @@ func TestRewriteSchedulesOnlyTheScansThatReachTheDisk(t *testing.T) {
 			l := newTestLog(t, vfs.NewMem())
 			l.config.SegmentBytes = 8 * scanStepBytes
 			require.NoError(t, l.open())
-			l.commitFrames(4 * scanStepBytes / pageBytes)
+			l.commitTransactions(4 * scanStepBytes / pageBytes)
 			rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: "segment-*", Delay: readDelay}
 			if readDelay > 0 {
 				require.NoError(t, l.fs.SetFaults(faultfs.Faults{Rules: []faultfs.Rule{rule}}))
@@ -144,9 +144,9 @@ func TestDroppedRowsAreReported(t *testing.T) {
 
 func TestRecyclingLeavesAHardLinkedSegmentUnchanged(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(2 * framesPerSegment)
+	l.commitTransactions(2 * transactionsPerSegment)
 	path := l.listSegmentPaths()[0]
-	l.dropPrefix(1, 2*framesPerSegment)
+	l.dropPrefix(1, 2*transactionsPerSegment)
 	l.commit()
 	l.writeCheckpoint()
 	require.Equal(t, path, l.recycledSegments[0].path)
@@ -160,7 +160,7 @@ func TestRecyclingLeavesAHardLinkedSegmentUnchanged(t *testing.T) {
 		return crc32.ChecksumIEEE(data)
 	}
 	expected := computeChecksum()
-	l.commitFrames(3 * framesPerSegment)
+	l.commitTransactions(3 * transactionsPerSegment)
 	require.Equal(t, expected, computeChecksum())
 	require.NotContains(t, l.listSegmentPaths(), path)
 	image := l.loadCrashImage(1)

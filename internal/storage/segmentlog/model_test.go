@@ -38,7 +38,7 @@ func (l *testLog) changeRandomGroup(random *rand.Rand) {
 	}
 }
 
-func (l *testLog) commitRandomFrame(random *rand.Rand) {
+func (l *testLog) commitRandomTransaction(random *rand.Rand) {
 	for range 1 + random.IntN(4) {
 		l.changeRandomGroup(random)
 	}
@@ -66,7 +66,7 @@ func TestRandomHistoriesMatchModel(t *testing.T) {
 					l, restarted.version = restarted, l.version
 					require.NoError(t, l.open())
 				default:
-					l.commitRandomFrame(random)
+					l.commitRandomTransaction(random)
 				}
 				l.requireConsistent()
 				groupID := 1 + random.Uint64N(4)
@@ -108,7 +108,7 @@ func TestViewsAreStableDuringCommitsAndMaintenance(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for range 1000 {
 		modelMutex.Lock()
-		l.commitRandomFrame(random)
+		l.commitRandomTransaction(random)
 		modelMutex.Unlock()
 	}
 	isDone.Store(true)

@@ -34,7 +34,7 @@ func (l *Log) recoverState() error {
 	if err := l.loadLiveBytes(); err != nil {
 		return err
 	}
-	r := &replay{log: l, previous: &storedFrame{}, current: &storedFrame{}}
+	r := &replay{log: l, previous: &storedTransaction{}, current: &storedTransaction{}}
 	if err := readUvarints(l.config.DB, appliedKey, &r.appliedSequence); err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (l *Log) recoverState() error {
 		l.reader = l.config.DB.NewIndexedBatch()
 	}
 	l.readTailFile()
-	if err := r.replayFrames(); err != nil {
+	if err := r.replayTransactions(); err != nil {
 		return err
 	}
 	// The first iterator of a batch caches its range deletions. Later ones only read it, and may run concurrently.

@@ -136,7 +136,7 @@ func (r *repair) writeValues() (err error) {
 		}
 	}
 	// The next repair must not write to a page of this one.
-	if err := r.writeFrame(pageBytes); err != nil {
+	if err := r.writeTransaction(pageBytes); err != nil {
 		return err
 	}
 	return r.writer.file.SyncData()

@@ -77,7 +77,7 @@ func (l *testLog) failReads(filePath string) {
 func TestDamageToDroppedBytesHasNoEffect(t *testing.T) {
 	for _, offset := range []int64{0, 33, 500, 2000} {
 		l := startTestLog(t)
-		l.commitFrames(3)
+		l.commitTransactions(3)
 		l.addEntries(2, 3, 100)
 		l.dropPrefix(1, 1)
 		l.commit()
@@ -91,11 +91,11 @@ func TestDamageToDroppedBytesHasNoEffect(t *testing.T) {
 
 func TestUnreadableSegmentKeepsItsEntriesAndBlocksNoOtherRewrite(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(3 * framesPerSegment)
+	l.commitTransactions(3 * transactionsPerSegment)
 	paths := l.listSegmentPaths()
 	l.failReads(paths[0])
 	l.compact()
-	require.Len(t, l.listDamaged(1), framesPerSegment)
+	require.Len(t, l.listDamaged(1), transactionsPerSegment)
 	require.NotContains(t, l.listSegmentPaths(), paths[1])
 	require.False(t, l.segments[0].canRewrite())
 	require.NoError(t, l.fs.SetFaults(faultfs.Faults{}))
@@ -104,7 +104,7 @@ func TestUnreadableSegmentKeepsItsEntriesAndBlocksNoOtherRewrite(t *testing.T) {
 
 func TestRepairsShareOneSegment(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(8)
+	l.commitTransactions(8)
 	for index := range uint64(8) {
 		l.damageEntry(1, 1+index)
 		l.repairGroup(1)
@@ -117,7 +117,7 @@ func TestRepairsShareOneSegment(t *testing.T) {
 func TestFailedRepairCanBeRepeated(t *testing.T) {
 	for _, operation := range []faultfs.Operation{faultfs.OperationCreate, faultfs.OperationWrite, faultfs.OperationSync} {
 		l := startTestLog(t)
-		l.commitFrames(3)
+		l.commitTransactions(3)
 		l.damageEntry(1, 2)
 		l.injectError(operation, "*.data")
 		_, err := l.tryRepair(1)
@@ -191,7 +191,7 @@ func (l *testLog) repairBesideCommit(random *rand.Rand) (images []*testLog) {
 func TestRepairWaitsForOnlyOneRewriteOfASeries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startTestLog(t)
-		l.commitFrames(12 * framesPerSegment)
+		l.commitTransactions(12 * transactionsPerSegment)
 		var rewriteCount, precedingCount int
 		repairResult := make(chan error, 1)
 		l.fs.SetObserver(func(event faultfs.Event) {

@@ -13,28 +13,28 @@ import (
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
-// replay indexes the frames after the checkpoint, and applies the batches that Pebble lacks.
+// replay indexes the transactions after the checkpoint, and applies the batches that Pebble lacks.
 //
-// A frame is written only after the sync of its predecessor. An invalid frame is therefore
+// A transaction is written only after the sync of its predecessor. An invalid transaction is therefore
 // damaged if the header of a later one exists or the tail file names it, and torn otherwise (I7).
 type replay struct {
 	log             *Log
 	appliedSequence uint64
-	// requiredSequence is the last frame that has the header of a successor.
+	// requiredSequence is the last transaction that has the header of a successor.
 	requiredSequence uint64
-	// previous is the last valid frame. Its batch waits until the frame is known to be durable.
-	previous, current *storedFrame
-	// readErr is a read error since the last indexed frame. tailErr is one at a position where the next may be.
+	// previous is the last valid transaction. Its batch waits until the transaction is known to be durable.
+	previous, current *storedTransaction
+	// readErr is a read error since the last indexed transaction. tailErr is one at a position where the next may be.
 	readErr, tailErr error
-	// needsCheckpoint means that a later replay of the same segments could end at another frame.
+	// needsCheckpoint means that a later replay of the same segments could end at another transaction.
 	needsCheckpoint bool
 }
 
-func (r *replay) replayFrames() error {
+func (r *replay) replayTransactions() error {
 	l := r.log
 	// A read error may be temporary, so it never proves that the store is lost.
 	if err := r.replayToEnd(); err != nil && r.readErr != nil {
-		return fmt.Errorf("the end of the log is unknown, because the bytes after frame %d are unreadable: %w", l.tail.sequence, r.readErr)
+		return fmt.Errorf("the end of the log is unknown, because the bytes after transaction %d are unreadable: %w", l.tail.sequence, r.readErr)
 	} else if err != nil {
 		return err
 	}
@@ -63,17 +63,17 @@ func (r *replay) replayToEnd() error {
 	if err := l.checkUnindexedSurvivors(); err != nil {
 		return err
 	}
-	// An unreadable frame that was never acknowledged must not return after a new one has taken its sequence.
+	// An unreadable transaction that was never acknowledged must not return after a new one has taken its sequence.
 	r.needsCheckpoint = r.tailErr != nil
-	if err := r.restoreLastFrames(); err != nil {
+	if err := r.restoreLastTransactions(); err != nil {
 		return err
 	}
 	if expected := max(r.appliedSequence, r.requiredSequence); l.tail.sequence < expected {
-		return fmt.Errorf("%w: the segments end at frame %d, expected frame %d", ErrDamaged, l.tail.sequence, expected)
+		return fmt.Errorf("%w: the segments end at transaction %d, expected transaction %d", ErrDamaged, l.tail.sequence, expected)
 	}
 	if r.previous.sequence > r.appliedSequence && !l.config.ReadOnly {
-		if err := r.writeLastFrameAgain(); err != nil {
-			return fmt.Errorf("sync frame %d: %w", r.previous.sequence, err)
+		if err := r.writeLastTransactionAgain(); err != nil {
+			return fmt.Errorf("sync transaction %d: %w", r.previous.sequence, err)
 		}
 	}
 	if err := r.applyPrevious(); err != nil {
@@ -87,7 +87,7 @@ func (r *replay) replaySegments() error {
 	segments := slices.DeleteFunc(slices.Collect(maps.Values(l.segments)), func(s *segment) bool { return s.hasSurvivors || s.number < checkpoint.segment })
 	slices.SortFunc(segments, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
 	l.maintenance.wasClosedCleanly = checkpoint.offset == 0 && len(segments) == 0
-	// A boot starts a new segment, so a torn frame may be followed by a valid one with its sequence.
+	// A boot starts a new segment, so a torn transaction may be followed by a valid one with its sequence.
 	for _, s := range segments {
 		var offset int64
 		if s.number == checkpoint.segment {
@@ -114,21 +114,21 @@ func (r *replay) replaySegment(s *segment, offset int64) error {
 		}
 	}}
 	for offset < s.sizeBytes {
-		frame := r.current
-		isValid, err := frame.readFrom(file, seed, offset)
+		transaction := r.current
+		isValid, err := transaction.readFrom(file, seed, offset)
 		switch {
 		case err != nil:
-		case frame.sequence > r.log.tail.sequence+1:
-			followsTail, r.requiredSequence = true, max(r.requiredSequence, frame.sequence-1)
-			if summary, isFound := frame.findPreviousSummary(seed); isFound && frame.sequence == r.log.tail.sequence+2 {
-				err = r.restoreFrame(summary) // The next iteration reads the frame again.
+		case transaction.sequence > r.log.tail.sequence+1:
+			followsTail, r.requiredSequence = true, max(r.requiredSequence, transaction.sequence-1)
+			if summary, isFound := transaction.findPreviousSummary(seed); isFound && transaction.sequence == r.log.tail.sequence+2 {
+				err = r.restoreTransaction(summary) // The next iteration reads the transaction again.
 			} else {
-				offset += frame.frameBytes // The first frame of the next boot, or the tail file, may have the summary.
+				offset += transaction.transactionBytes // The first transaction of the next boot, or the tail file, may have the summary.
 			}
-		case isValid || (frame.frameBytes > 0 && frame.correctEntries(seed)):
-			followsTail, offset, err = true, offset+frame.frameBytes, r.acceptCurrent(s)
-		case frame.frameBytes > 0:
-			followsTail, offset = true, offset+frame.frameBytes
+		case isValid || (transaction.transactionBytes > 0 && transaction.correctEntries(seed)):
+			followsTail, offset, err = true, offset+transaction.transactionBytes, r.acceptCurrent(s)
+		case transaction.transactionBytes > 0:
+			followsTail, offset = true, offset+transaction.transactionBytes
 		default:
 			followsTail = false
 			offset = findHeader(file, seed, offset, s.sizeBytes)
@@ -141,27 +141,27 @@ func (r *replay) replaySegment(s *segment, offset int64) error {
 }
 
 func (r *replay) acceptCurrent(s *segment) error {
-	frame := r.current
-	if expected := r.log.tail.sequence + 1; frame.sequence != expected {
-		return fmt.Errorf("%w: found frame %d at offset %d, expected frame %d", ErrDamaged, frame.sequence, frame.offset, expected)
+	transaction := r.current
+	if expected := r.log.tail.sequence + 1; transaction.sequence != expected {
+		return fmt.Errorf("%w: found transaction %d at offset %d, expected transaction %d", ErrDamaged, transaction.sequence, transaction.offset, expected)
 	}
-	err := r.indexFrame(frameSummary{s.number, uint64(frame.offset), uint64(frame.frameBytes), frame.operations, frame.getMetadata()})
-	r.previous, r.current = frame, r.previous
+	err := r.indexTransaction(transactionSummary{s.number, uint64(transaction.offset), uint64(transaction.transactionBytes), transaction.operations, transaction.getMetadata()})
+	r.previous, r.current = transaction, r.previous
 	return err
 }
 
-// restoreFrame replays the damaged frame after the tail from its summary.
-func (r *replay) restoreFrame(summary frameSummary) error {
+// restoreTransaction replays the damaged transaction after the tail from its summary.
+func (r *replay) restoreTransaction(summary transactionSummary) error {
 	l, sequence := r.log, r.log.tail.sequence+1
-	l.config.Logger.Warn("replayed a damaged frame from its summary", "segment", summary.segment, "offset", summary.offset)
-	l.requireSegment(summary.segment, int64(summary.offset+summary.frameBytes)).hasDamage.Store(true)
-	if err := r.indexFrame(summary); err != nil {
+	l.config.Logger.Warn("replayed a damaged transaction from its summary", "segment", summary.segment, "offset", summary.offset)
+	l.requireSegment(summary.segment, int64(summary.offset+summary.transactionBytes)).hasDamage.Store(true)
+	if err := r.indexTransaction(summary); err != nil {
 		return err
 	}
 	return r.applyBatch(sequence, summary.batch)
 }
 
-func (r *replay) indexFrame(summary frameSummary) error {
+func (r *replay) indexTransaction(summary transactionSummary) error {
 	if err := r.applyPrevious(); err != nil {
 		return err
 	}
@@ -173,9 +173,9 @@ func (r *replay) indexFrame(summary frameSummary) error {
 	return nil
 }
 
-// writeLastFrameAgain makes the last frame durable. The previous process may have
+// writeLastTransactionAgain makes the last transaction durable. The previous process may have
 // died before its sync, or that sync may have failed and left clean pages that the disk lacks.
-func (r *replay) writeLastFrameAgain() error {
+func (r *replay) writeLastTransactionAgain() error {
 	file, err := r.log.config.FS.OpenReadWrite(r.log.segments[r.log.tail.segment].path, disk.SegmentCategory)
 	if err != nil {
 		return err
@@ -202,7 +202,7 @@ func (r *replay) applyBatch(sequence uint64, encoded []byte) error {
 	batch := r.log.config.DB.NewBatch()
 	defer batch.Close()
 	if err := batch.SetRepr(slices.Clone(encoded)); err != nil {
-		return fmt.Errorf("%w: frame %d: %w", ErrDamaged, sequence, err)
+		return fmt.Errorf("%w: transaction %d: %w", ErrDamaged, sequence, err)
 	}
 	if replayed, isReadOnly := r.log.reader.(*pebble.Batch); isReadOnly {
 		return replayed.Apply(batch, nil)
@@ -215,7 +215,7 @@ func findHeader(file pageReader, seed uint64, offset, end int64) int64 {
 	const chunkBytes = 1 << 20
 	for data, chunkOffset := []byte(nil), offset; chunkOffset < end; chunkOffset += chunkBytes {
 		data, _ = readAtMost(file, data, chunkOffset, min(chunkBytes, end-chunkOffset))
-		for start := 0; start < len(data); start += frameAlignment {
+		for start := 0; start < len(data); start += transactionAlignment {
 			headerOffset := chunkOffset + int64(start)
 			if _, isValid := decodeHeader(data[start:], seed, headerOffset); isValid && headerOffset > offset {
 				return headerOffset

@@ -22,7 +22,7 @@ import (
 
 func makeVoteKey(number int) []byte { return fmt.Append(nil, "vote", number) }
 
-// commitVote commits the frame with a batch that adds the key of one more vote.
+// commitVote commits the transaction with a batch that adds the key of one more vote.
 func (l *testLog) commitVote(number int) {
 	batch := l.config.DB.NewBatch()
 	defer batch.Close()
@@ -30,17 +30,17 @@ func (l *testLog) commitVote(number int) {
 	require.NoError(l.t, l.commitBatch(batch))
 }
 
-// replayFixture is the crash image of a short history in one segment, of which Pebble has no frame.
+// replayFixture is the crash image of a short history in one segment, of which Pebble has no transaction.
 type replayFixture struct {
 	*testLog
 	// data aliases the segment.
 	data []byte
-	// states and frameEnds hold the model and the offset after each frame.
-	states    []map[uint64]modelGroup
-	frameEnds []int
+	// states and transactionEnds hold the model and the offset after each transaction.
+	states          []map[uint64]modelGroup
+	transactionEnds []int
 }
 
-// newReplayFixture writes frames without padding to pages, so that most bytes matter.
+// newReplayFixture writes transactions without padding to pages, so that most bytes matter.
 func newReplayFixture(t *testing.T, seed uint64, hasSummaries bool) *replayFixture {
 	l, f, random := newTestLog(t, vfs.NewMem()), &replayFixture{}, rand.New(rand.NewPCG(seed, 2))
 	l.omitsSummaries = !hasSummaries
@@ -53,7 +53,7 @@ func newReplayFixture(t *testing.T, seed uint64, hasSummaries bool) *replayFixtu
 		l.addEntries(1, 1+random.IntN(2), 1+random.IntN(30))
 		l.addEntries(2, 1+random.IntN(2), 1+random.IntN(30))
 		l.commitVote(number)
-		f.states, f.frameEnds = append(f.states, maps.Clone(l.groups)), append(f.frameEnds, int(l.tail.offset))
+		f.states, f.transactionEnds = append(f.states, maps.Clone(l.groups)), append(f.transactionEnds, int(l.tail.offset))
 	}
 	files, err := l.fs.CrashImage(1)
 	require.NoError(t, err)
@@ -66,8 +66,8 @@ func newReplayFixture(t *testing.T, seed uint64, hasSummaries bool) *replayFixtu
 }
 
 // replayAltered replays the segment with mask XORed into it at offset. The log must then be exactly
-// that after frameCount frames, except for damagedCount entries. frameCount is 0 if the store is lost.
-func (f *replayFixture) replayAltered(offset int, mask []byte) (frameCount, damagedCount int) {
+// that after transactionCount transactions, except for damagedCount entries. transactionCount is 0 if the store is lost.
+func (f *replayFixture) replayAltered(offset int, mask []byte) (transactionCount, damagedCount int) {
 	altered := f.data[offset:]
 	subtle.XORBytes(altered, altered, mask)
 	defer subtle.XORBytes(altered, altered, mask)
@@ -77,16 +77,16 @@ func (f *replayFixture) replayAltered(offset int, mask []byte) (frameCount, dama
 		return 0, 0
 	}
 	require.NoError(f.t, f.Close())
-	frameCount = int(replayed.tail.sequence)
-	f.Log, f.groups = replayed, f.states[frameCount-1]
+	transactionCount = int(replayed.tail.sequence)
+	f.Log, f.groups = replayed, f.states[transactionCount-1]
 	for number := range f.states {
 		value, closer, err := f.GetReader().Get(makeVoteKey(number))
-		if require.Equal(f.t, number < frameCount, err == nil); err == nil {
+		if require.Equal(f.t, number < transactionCount, err == nil); err == nil {
 			require.Equal(f.t, makeVoteKey(number), value)
 			require.NoError(f.t, closer.Close())
 		}
 	}
-	return frameCount, len(f.listDamaged(1)) + len(f.listDamaged(2))
+	return transactionCount, len(f.listDamaged(1)) + len(f.listDamaged(2))
 }
 
 func TestReplayWithEveryByteAltered(t *testing.T) {
@@ -95,12 +95,12 @@ func TestReplayWithEveryByteAltered(t *testing.T) {
 		for _, hasSummaries := range []bool{false, true} {
 			f, totalDamagedCount := newReplayFixture(t, seed, hasSummaries), 0
 			for offset := range f.data {
-				frameCount, damagedCount := f.replayAltered(offset, []byte{[]byte{1 << (offset % 8), 0xff}[seed]})
+				transactionCount, damagedCount := f.replayAltered(offset, []byte{[]byte{1 << (offset % 8), 0xff}[seed]})
 				expectedCounts := []int{len(f.states)}
-				if isInLastFrame := offset >= f.frameEnds[len(f.states)-2]; !isInLastFrame && !hasSummaries {
+				if isInLastTransaction := offset >= f.transactionEnds[len(f.states)-2]; !isInLastTransaction && !hasSummaries {
 					expectedCounts = append(expectedCounts, 0)
 				}
-				require.Contains(t, expectedCounts, frameCount, "offset %d", offset)
+				require.Contains(t, expectedCounts, transactionCount, "offset %d", offset)
 				require.LessOrEqual(t, damagedCount, 1)
 				totalDamagedCount += damagedCount
 			}
@@ -109,40 +109,40 @@ func TestReplayWithEveryByteAltered(t *testing.T) {
 	}
 }
 
-// listValueOffsets returns the offset of each byte of an entry's value, by frame.
+// listValueOffsets returns the offset of each byte of an entry's value, by transaction.
 func (f *replayFixture) listValueOffsets() (offsets [][]int) {
-	var frame storedFrame
-	for offset := int64(0); len(offsets) < len(f.states); offset += frame.frameBytes {
-		_, err := frame.readFrom(bytes.NewReader(f.data), computeSeed(f.salt, 0), offset)
+	var transaction storedTransaction
+	for offset := int64(0); len(offsets) < len(f.states); offset += transaction.transactionBytes {
+		_, err := transaction.readFrom(bytes.NewReader(f.data), computeSeed(f.salt, 0), offset)
 		require.NoError(f.t, err)
-		var frameOffsets []int
-		for _, op := range frame.operations {
-			_, _, value, _, _ := consumeEntry(frame.data[op.offset:][:op.sizeBytes])
+		var transactionOffsets []int
+		for _, op := range transaction.operations {
+			_, _, value, _, _ := consumeEntry(transaction.data[op.offset:][:op.sizeBytes])
 			for i := range value {
-				frameOffsets = append(frameOffsets, int(offset)+int(op.offset+op.sizeBytes)-1-i)
+				transactionOffsets = append(transactionOffsets, int(offset)+int(op.offset+op.sizeBytes)-1-i)
 			}
 		}
-		offsets = append(offsets, frameOffsets)
+		offsets = append(offsets, transactionOffsets)
 	}
 	return offsets
 }
 
-func TestOneAlteredByteOfValueLosesNoFrameInFormat2(t *testing.T) {
+func TestOneAlteredByteOfValueLosesNoTransactionInFormat2(t *testing.T) {
 	f := newReplayFixture(t, 1, false)
 	for _, offset := range slices.Concat(f.listValueOffsets()...) {
-		frameCount, _ := f.replayAltered(offset, []byte{byte(offset) | 1})
-		require.Len(t, f.states, frameCount, "offset %d", offset)
+		transactionCount, _ := f.replayAltered(offset, []byte{byte(offset) | 1})
+		require.Len(t, f.states, transactionCount, "offset %d", offset)
 	}
 }
 
-func TestLossOfAllValuesBeforeTheLastFrameLosesNoFrame(t *testing.T) {
+func TestLossOfAllValuesBeforeTheLastTransactionLosesNoTransaction(t *testing.T) {
 	f := newReplayFixture(t, 1, true)
 	mask := make([]byte, len(f.data))
 	for _, offset := range slices.Concat(f.listValueOffsets()[:len(f.states)-1]...) {
 		mask[offset] = 0xff
 	}
-	frameCount, damagedCount := f.replayAltered(0, mask)
-	require.Len(t, f.states, frameCount)
+	transactionCount, damagedCount := f.replayAltered(0, mask)
+	require.Len(t, f.states, transactionCount)
 	require.Positive(t, damagedCount)
 }
 
@@ -152,20 +152,20 @@ func (l *testLog) addBadPage(page int64) {
 }
 
 func TestUnreadablePageCostsOnlyItsEntries(t *testing.T) {
-	const frameCount = 5
+	const transactionCount = 5
 	for _, omitsTailRecords := range []bool{false, true} {
 		l := startTestLog(t)
 		l.omitsTailRecords = omitsTailRecords
-		l.commitFrames(frameCount)
-		for page := range int64(framesPerSegment) {
+		l.commitTransactions(transactionCount)
+		for page := range int64(transactionsPerSegment) {
 			image := l.loadCrashImage(1)
 			image.writeAt(l.listSegmentPaths()[0], []byte{0}, testSegmentBytes-1)
 			image.addBadPage(page)
 			switch err := image.open(); {
-			case omitsTailRecords && (page == frameCount-1 || page == frameCount):
-				require.ErrorIs(t, err, syscall.EIO, "page %d may hold the last frame", page)
+			case omitsTailRecords && (page == transactionCount-1 || page == transactionCount):
+				require.ErrorIs(t, err, syscall.EIO, "page %d may hold the last transaction", page)
 				require.NotErrorIs(t, err, ErrDamaged)
-			case page < frameCount:
+			case page < transactionCount:
 				require.NoError(t, err)
 				require.Equal(t, []uint64{uint64(page + 1)}, image.listDamaged(1))
 			default:
@@ -177,10 +177,10 @@ func TestUnreadablePageCostsOnlyItsEntries(t *testing.T) {
 	}
 }
 
-func TestAlteredFrameBeforeUnreadablePageDoesNotPassForTorn(t *testing.T) {
+func TestAlteredTransactionBeforeUnreadablePageDoesNotPassForTorn(t *testing.T) {
 	l := startTestLog(t)
 	l.omitsTailRecords = true
-	l.commitFrames(3)
+	l.commitTransactions(3)
 	image := l.loadCrashImage(1)
 	image.flipBit(l.listSegmentPaths()[0], pageBytes+batchOffset)
 	image.addBadPage(2)
@@ -192,7 +192,7 @@ func TestStartAfterCloseReadsNoSegment(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			l, _ := startMaintainedLog(t)
 			l.space.Store(&space)
-			l.commitFrames(3)
+			l.commitTransactions(3)
 			l.close()
 			l.failReads("segment-*")
 			require.NoError(t, l.open())
@@ -201,9 +201,9 @@ func TestStartAfterCloseReadsNoSegment(t *testing.T) {
 	}
 }
 
-func TestFirstFrameOfBootHoldsSummaryOfReplayedFrame(t *testing.T) {
+func TestFirstTransactionOfBootHoldsSummaryOfReplayedTransaction(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(1)
+	l.commitTransactions(1)
 	l = l.loadCrashImage(1)
 	require.NoError(t, l.open())
 	l.commit()
@@ -215,19 +215,19 @@ func TestFirstFrameOfBootHoldsSummaryOfReplayedFrame(t *testing.T) {
 }
 
 func TestInvalidCommitIsNotWritten(t *testing.T) {
-	invalidations := map[string]func(*Frame, *pebble.Batch){
-		"gap":             func(frame *Frame, _ *pebble.Batch) { frame.AddEntry(1, 5, nil, nil) },
-		"repeated index":  func(frame *Frame, _ *pebble.Batch) { frame.AddEntry(1, 3, nil, nil) },
-		"inner drop":      func(frame *Frame, _ *pebble.Batch) { frame.DropEntries(1, 2, 2) },
-		"malformed batch": func(_ *Frame, batch *pebble.Batch) { batch.Repr()[batchrepr.HeaderLen] = 0xf0 },
+	invalidations := map[string]func(*Transaction, *pebble.Batch){
+		"gap":             func(transaction *Transaction, _ *pebble.Batch) { transaction.AddEntry(1, 5, nil, nil) },
+		"repeated index":  func(transaction *Transaction, _ *pebble.Batch) { transaction.AddEntry(1, 3, nil, nil) },
+		"inner drop":      func(transaction *Transaction, _ *pebble.Batch) { transaction.DropEntries(1, 2, 2) },
+		"malformed batch": func(_ *Transaction, batch *pebble.Batch) { batch.Repr()[batchrepr.HeaderLen] = 0xf0 },
 	}
 	for _, name := range slices.Sorted(maps.Keys(invalidations)) {
 		l := startTestLog(t)
-		l.commitFrames(3)
+		l.commitTransactions(3)
 		batch := l.config.DB.NewBatch()
 		require.NoError(t, batch.Set(makeVoteKey(0), nil, nil))
-		invalidations[name](&l.frame, batch)
-		err := l.Commit(&l.frame, batch)
+		invalidations[name](&l.transaction, batch)
+		err := l.Commit(&l.transaction, batch)
 		require.Error(t, err, name)
 		require.False(t, errors.Is(err, ErrDamaged) || pebble.IsCorruptionError(err), name)
 		image := l.loadCrashImage(1)
@@ -239,7 +239,7 @@ func TestInvalidCommitIsNotWritten(t *testing.T) {
 // The checkpoint has freed the segments that a replay from an earlier one would need.
 func TestCheckpointSurvivesGarbledLastPageOfWAL(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(2 * framesPerSegment)
+	l.commitTransactions(2 * transactionsPerSegment)
 	l.compact()
 	image := l.loadCrashImage(1)
 	path, sizeBytes := image.findWAL()

@@ -23,7 +23,7 @@ type Ballast interface {
 // ballastLoan is a segment of survivors that still has the size of the ballast.
 type ballastLoan struct {
 	segment *segment
-	// usedBytes is the end of the last frame, and victim the file with room for those bytes.
+	// usedBytes is the end of the last transaction, and victim the file with room for those bytes.
 	usedBytes int64
 	victim    *segment
 }

@@ -27,7 +27,7 @@ func (l *testLog) findWAL() (path string, sizeBytes int64) {
 // The WAL loses the rows of a rewrite whose victim is gone, so no row locates the only local copies.
 func TestUnindexedSurvivorsStayUntilTheirEntriesAreRepaired(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(3)
+	l.commitTransactions(3)
 	l.compact()
 	survivors := l.listSegmentPaths()
 	path, sizeBytes := l.findWAL()
@@ -42,11 +42,11 @@ func TestUnindexedSurvivorsStayUntilTheirEntriesAreRepaired(t *testing.T) {
 	image.requireNoLeak()
 }
 
-// The WAL loses every checkpoint after the first, and the frames are gone. The survivors are the only local copies.
-func TestSurvivorsOfLostFramesAreNotFreed(t *testing.T) {
+// The WAL loses every checkpoint after the first, and the transactions are gone. The survivors are the only local copies.
+func TestSurvivorsOfLostTransactionsAreNotFreed(t *testing.T) {
 	l := startTestLog(t)
 	path, activatedBytes := l.findWAL()
-	l.commitFrames(3)
+	l.commitTransactions(3)
 	l.compact()
 	survivors := l.listSegmentPaths()
 	require.NoError(t, localfile.SyncDirectoryFS(l.fs, testDirectory))
@@ -62,18 +62,18 @@ func TestSurvivorsOfLostFramesAreNotFreed(t *testing.T) {
 func TestSurvivorsNameACheckpointThatIsSavedBesideTheirCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := startTestLog(t)
-		l.commitFrames(3)
+		l.commitTransactions(3)
 		r := l.newRewrite(nil)
 		defer r.reader.close()
 		var err error
 		r.writer, err = l.createSegment(rewriteSegment)
 		require.NoError(t, err)
 		defer r.writer.file.Close()
-		r.frame.AddEntry(1, 1, nil, []byte("value"))
+		r.transaction.AddEntry(1, 1, nil, []byte("value"))
 		result := make(chan error)
 		go func() {
 			time.Sleep(time.Second)
-			result <- r.writeFrame(frameAlignment)
+			result <- r.writeTransaction(transactionAlignment)
 		}()
 		require.NoError(t, l.saveCheckpoint(l.tail))
 		require.NoError(t, <-result)
@@ -87,7 +87,7 @@ func TestSurvivorsNameACheckpointThatIsSavedBesideTheirCopy(t *testing.T) {
 func TestReadWithoutResourcesDoesNotFreeSurvivors(t *testing.T) {
 	l := startFormat3Log(t)
 	path, activatedBytes := l.findWAL()
-	l.commitFrames(3)
+	l.commitTransactions(3)
 	l.compact()
 	survivors := l.listSegmentPaths()
 	require.NoError(t, localfile.SyncDirectoryFS(l.fs, testDirectory))

@@ -18,7 +18,7 @@ const (
 )
 
 var (
-	// appliedKey holds the sequence of the last frame whose batch Pebble has, and tailFlag.
+	// appliedKey holds the sequence of the last transaction whose batch Pebble has, and tailFlag.
 	appliedKey = []byte{prefixState, 'a'}
 	// checkpointKey holds the salt, and the position through which the rows are complete.
 	checkpointKey = []byte{prefixState, 'c'}

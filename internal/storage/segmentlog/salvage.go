@@ -21,7 +21,7 @@ type Salvager struct {
 	IsPlausibleEntry func(index uint64, value []byte) bool
 	// VisitEntry receives an entry's value and that value's offset in the file at path.
 	VisitEntry func(groupID, index uint64, value []byte, path string, offset int64) error
-	// VisitBatch receives the Pebble batch of an intact frame.
+	// VisitBatch receives the Pebble batch of an intact transaction.
 	VisitBatch func(batch []byte) error
 	salt       uint64
 }
@@ -35,8 +35,8 @@ func (s *Salvager) ObserveKey(key, value []byte) {
 
 // ScanFile visits the content of a segment, and ignores any other file. It returns only the visitors' errors.
 //
-// With the salt it searches for the next frame after an invalid header. Without it, a record's
-// bytes could parse as a frame, so it follows only consecutive frames from offset 0, and then searches
+// With the salt it searches for the next transaction after an invalid header. Without it, a record's
+// bytes could parse as a transaction, so it follows only consecutive transactions from offset 0, and then searches
 // for entries alone, with the seed that an intact one implies.
 func (s *Salvager) ScanFile(file io.ReaderAt, path string, sizeBytes int64) error {
 	names := Log{config: Config{FS: s.FS}}
@@ -46,25 +46,25 @@ func (s *Salvager) ScanFile(file io.ReaderAt, path string, sizeBytes int64) erro
 	}
 	seed, hasSeed := computeSeed(cmp.Or(s.salt, rand.Uint64()), segment.number), s.salt != 0
 	var data []byte
-	var previous frameHeader
-	// No entry from searchOffset on has been visited. It precedes offset after a damaged frame.
+	var previous transactionHeader
+	// No entry from searchOffset on has been visited. It precedes offset after a damaged transaction.
 	for offset, searchOffset := int64(0), int64(0); searchOffset < sizeBytes; {
 		data = readIntactPages(file, data, offset, headerBytes)
 		header, isValid := decodeHeader(data, seed, offset)
 		if s.salt == 0 {
-			isValid = header.getBodyEnd() <= min(header.frameBytes, sizeBytes-offset) && (offset == 0 || segment.hasSurvivors || header.sequence == previous.sequence+1)
+			isValid = header.getBodyEnd() <= min(header.transactionBytes, sizeBytes-offset) && (offset == 0 || segment.hasSurvivors || header.sequence == previous.sequence+1)
 		}
 		if !isValid {
 			offset = findNextHeader(file, seed, offset, sizeBytes)
 		}
-		if !isValid || searchOffset < offset-previous.frameBytes+previous.getBodyEnd() {
+		if !isValid || searchOffset < offset-previous.transactionBytes+previous.getBodyEnd() {
 			data = readIntactPages(file, data, searchOffset, offset-searchOffset)
 			if err := s.visitOperations(data, false, seed, path, searchOffset); err != nil {
 				return err
 			}
 		}
 		if searchOffset, previous = offset, header; !isValid {
-			previous = frameHeader{}
+			previous = transactionHeader{}
 			continue
 		}
 		if data = readIntactPages(file, data, offset, header.getBodyEnd()); xxh3.Hash(data[headerBytes:]) == header.bodyChecksum {
@@ -76,7 +76,7 @@ func (s *Salvager) ScanFile(file io.ReaderAt, path string, sizeBytes int64) erro
 				return err
 			}
 		}
-		offset += header.frameBytes
+		offset += header.transactionBytes
 	}
 	return nil
 }
@@ -129,9 +129,9 @@ func deriveEntrySeed(data []byte) (seed uint64, isFound bool) {
 func findNextHeader(file io.ReaderAt, seed uint64, offset, sizeBytes int64) int64 {
 	const stepBytes = 16 * pageBytes
 	var data []byte
-	for offset += frameAlignment; offset < sizeBytes; offset += stepBytes {
+	for offset += transactionAlignment; offset < sizeBytes; offset += stepBytes {
 		data = readIntactPages(file, data, offset, stepBytes)
-		for start := int64(0); start < stepBytes; start += frameAlignment {
+		for start := int64(0); start < stepBytes; start += transactionAlignment {
 			if _, isValid := decodeHeader(data[start:], seed, offset+start); isValid {
 				return offset + start
 			}

@@ -13,27 +13,27 @@ import (
 // I13: with or without the salt, a flipped bit costs at most the entry that holds it.
 func TestSalvageFindsEveryIntactEntry(t *testing.T) {
 	t.Parallel()
-	const salt, entriesPerFrame, frameCount = 7, 3, 5
+	const salt, entriesPerTransaction, transactionCount = 7, 3, 5
 	random := rand.New(rand.NewPCG(1, 1))
 	var file []byte
-	var firstFrameBytes int
+	var firstTransactionBytes int
 	expected := map[uint64]string{}
-	for sequence := range uint64(frameCount) {
-		var frame Frame
-		for range entriesPerFrame {
-			// Each value is a whole frame of another store.
-			var imitation Frame
+	for sequence := range uint64(transactionCount) {
+		var transaction Transaction
+		for range entriesPerTransaction {
+			// Each value is a whole transaction of another store.
+			var imitation Transaction
 			imitation.AddEntry(1, 1000, nil, modelEntry{len(expected), 1 + random.IntN(100)}.makeValue())
-			index, value := uint64(len(expected)+1), imitation.encode(computeSeed(salt+2, 1), sequence+2, 0, frameAlignment)
-			frame.AddEntry(1, index, nil, value)
-			frame.DropEntries(2, 1, 1)
+			index, value := uint64(len(expected)+1), imitation.encode(computeSeed(salt+2, 1), sequence+2, 0, transactionAlignment)
+			transaction.AddEntry(1, index, nil, value)
+			transaction.DropEntries(2, 1, 1)
 			expected[index] = string(value)
 		}
-		if file = append(file, frame.encode(computeSeed(salt, 1), sequence+1, int64(len(file)), frameAlignment)...); sequence == 0 {
-			firstFrameBytes = len(file)
+		if file = append(file, transaction.encode(computeSeed(salt, 1), sequence+1, int64(len(file)), transactionAlignment)...); sequence == 0 {
+			firstTransactionBytes = len(file)
 		}
 	}
-	for knownSalt, firstPosition := range map[uint64]int{salt: 0, 0: firstFrameBytes} {
+	for knownSalt, firstPosition := range map[uint64]int{salt: 0, 0: firstTransactionBytes} {
 		for position := firstPosition; position < len(file); position++ {
 			damaged, foundCount := slices.Clone(file), 0
 			damaged[position] ^= 1 << (position % 8)

@@ -12,7 +12,7 @@ import (
 )
 
 // Scrub reads segments sequentially, and then scans the index once. It passes visit each entry that
-// lies in an invalid or unreadable frame, in no order and possibly twice. Only a read of such an entry
+// lies in an invalid or unreadable transaction, in no order and possibly twice. Only a read of such an entry
 // shows whether it is damaged. pace receives the size of each read, and its error ends the scrub.
 //
 // With onlyNewDamage it reads only the segments in which damage has been noticed, each
@@ -76,7 +76,7 @@ type scrub struct {
 	log   *Log
 	pace  func(sizeBytes int) error
 	visit func(groupID, index uint64)
-	// invalid holds, by segment and in order, the ranges outside of valid frames.
+	// invalid holds, by segment and in order, the ranges outside of valid transactions.
 	invalid map[uint64][]byteRange
 }
 
@@ -90,32 +90,32 @@ func (c *scrub) scanSegment(s *segment) error {
 	}
 	l.mutex.Unlock()
 	addInvalidRange := func(end int64) { c.invalid[s.number] = append(c.invalid[s.number], byteRange{validEnd, end}) }
-	// Only the index tells a damaged last frame from unused space.
+	// Only the index tells a damaged last transaction from unused space.
 	defer addInvalidRange(end)
 	// A cached page would hide damage on the device until its eviction.
 	disk.DropPageCache(l.config.FS, s.path)
-	// The kernel's read-ahead would create large folios where frames are yet to be written, in the active
-	// segment or one that is recycled meanwhile. Each frame would dirty a whole one. Prefetch creates single pages.
+	// The kernel's read-ahead would create large folios where transactions are yet to be written, in the active
+	// segment or one that is recycled meanwhile. Each transaction would dirty a whole one. Prefetch creates single pages.
 	opened, err := openSegment(l.config.FS, s, vfs.RandomReadsOption)
 	if err != nil {
 		return c.pace(pageBytes)
 	}
 	defer opened.Close()
-	file, frame := pageReader{opened, func(error) {}}, storedFrame{}
+	file, transaction := pageReader{opened, func(error) {}}, storedTransaction{}
 	for offset, prefetchedEnd := int64(0), int64(0); offset < sizeBytes; {
 		start := offset
 		if offset >= prefetchedEnd {
 			prefetchedEnd = min(offset+scanStepBytes, sizeBytes)
 			_ = opened.Prefetch(offset, prefetchedEnd-offset) // The reads report any error.
 		}
-		if isValid, _ := frame.readFrom(file, seed, offset); !isValid {
+		if isValid, _ := transaction.readFrom(file, seed, offset); !isValid {
 			offset = findHeader(file, seed, offset, min(offset+scanStepBytes, sizeBytes))
 		} else {
 			if validEnd < offset {
 				addInvalidRange(offset)
 				s.hasDamage.Store(true)
 			}
-			offset += frame.frameBytes
+			offset += transaction.transactionBytes
 			validEnd = offset
 		}
 		if err := c.pace(int(offset - start)); err != nil {

@@ -19,24 +19,24 @@ func readIOCounters(t *testing.T) procfs.ProcIO {
 }
 
 // Only a file system with large folios can fail this test.
-func TestFramesDirtySinglePagesAfterAScrubOfTheirSegment(t *testing.T) {
-	const frameCount = 32
+func TestTransactionsDirtySinglePagesAfterAScrubOfTheirSegment(t *testing.T) {
+	const transactionCount = 32
 	directory := t.TempDir()
 	l := newTestLog(t, vfs.Default)
 	l.config.Directory, l.config.SegmentBytes = directory, 8<<20
 	require.NoError(t, l.open())
 	l.addEntries(1, 1, 1<<20)
 	l.commit()
-	// A recycled segment has blocks beyond its last frame, and no cached page.
+	// A recycled segment has blocks beyond its last transaction, and no cached page.
 	path := l.writer.segment.path
 	l.writeAt(path, make([]byte, 4<<20), l.writer.offset)
-	l.commitFrames(1)
+	l.commitTransactions(1)
 	disk.DropPageCache(l.fs, path)
 	require.Empty(t, l.listSuspects(false))
 
 	initialBytes := readIOCounters(t).WriteBytes
-	l.commitFrames(frameCount)
-	require.Less(t, (readIOCounters(t).WriteBytes-initialBytes)/frameCount, uint64(8*pageBytes), "bytes per frame")
+	l.commitTransactions(transactionCount)
+	require.Less(t, (readIOCounters(t).WriteBytes-initialBytes)/transactionCount, uint64(8*pageBytes), "bytes per transaction")
 }
 
 // A file system without a device, such as tmpfs, cannot fail this test.

@@ -11,44 +11,44 @@ func (l *testLog) listSuspects(onlyNewDamage bool) (indexes []uint64) {
 	return indexes
 }
 
-func TestScrubFindsTheEntriesOfInvalidFrames(t *testing.T) {
-	const lastIndex = 3*framesPerSegment + 2
+func TestScrubFindsTheEntriesOfInvalidTransactions(t *testing.T) {
+	const lastIndex = 3*transactionsPerSegment + 2
 	l := startTestLog(t)
-	l.commitFrames(3 * framesPerSegment)
+	l.commitTransactions(3 * transactionsPerSegment)
 	l.dropPrefix(1, 1)
 	l.commit()
 	l.writeCheckpoint()
-	l.commitFrames(2)
+	l.commitTransactions(2)
 	l.flipBit(l.listSegmentPaths()[0], 500)
 	require.Empty(t, l.listSuspects(false))
 
-	expected := []uint64{3, 4, framesPerSegment, lastIndex}
+	expected := []uint64{3, 4, transactionsPerSegment, lastIndex}
 	for _, index := range expected {
 		l.damageEntry(1, index)
 	}
 	require.NoError(t, l.fs.Remove(l.listSegmentPaths()[2]))
-	for i := range uint64(framesPerSegment) {
-		expected = append(expected, 2*framesPerSegment+1+i)
+	for i := range uint64(transactionsPerSegment) {
+		expected = append(expected, 2*transactionsPerSegment+1+i)
 	}
 	require.ElementsMatch(t, expected, l.listSuspects(false))
 }
 
 func TestFailedReadLeadsToOneScrubOfItsSegment(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(2 * framesPerSegment)
+	l.commitTransactions(2 * transactionsPerSegment)
 	l.writeCheckpoint()
 	l.failReads(l.listSegmentPaths()[0])
 	require.Empty(t, l.listSuspects(true))
 	require.Error(t, l.compareGroup(1, 1))
-	require.Len(t, l.listSuspects(true), framesPerSegment)
+	require.Len(t, l.listSuspects(true), transactionsPerSegment)
 	require.Empty(t, l.listSuspects(true))
 }
 
 func TestScrubBatchesCoverEachSegmentOnceWhileTheLogGrows(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(3*framesPerSegment + 2)
+	l.commitTransactions(3*transactionsPerSegment + 2)
 	l.writeCheckpoint()
-	expected := [][]uint64{{3*framesPerSegment + 1}, {3 * framesPerSegment}, {framesPerSegment + 1}, {3}}
+	expected := [][]uint64{{3*transactionsPerSegment + 1}, {3 * transactionsPerSegment}, {transactionsPerSegment + 1}, {3}}
 	for _, indexes := range expected {
 		l.damageEntry(1, indexes[0])
 	}
@@ -60,6 +60,6 @@ func TestScrubBatchesCoverEachSegmentOnceWhileTheLogGrows(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expectedIndexes, indexes)
 		require.Equal(t, batchIndex == len(expected)-1, endNumber == 0)
-		l.commitFrames(2 * framesPerSegment)
+		l.commitTransactions(2 * transactionsPerSegment)
 	}
 }

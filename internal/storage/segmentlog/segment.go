@@ -72,7 +72,7 @@ func (l *Log) parseSegmentName(name string) *segment {
 	return nil
 }
 
-// segmentWriter appends frames to one segment.
+// segmentWriter appends transactions to one segment.
 type segmentWriter struct {
 	segment                *segment
 	file                   vfs.File
@@ -137,19 +137,19 @@ func (l *Log) createSegment(kind segmentKind) (_ *segmentWriter, err error) {
 	return w, nil
 }
 
-func (w *segmentWriter) appendFrame(frame *Frame, sequence uint64, alignment int64) error {
-	if len(frame.data) > maxFrameBytes {
-		return fmt.Errorf("a frame has %d bytes, expected at most %d", len(frame.data), int64(maxFrameBytes))
+func (w *segmentWriter) appendTransaction(transaction *Transaction, sequence uint64, alignment int64) error {
+	if len(transaction.data) > maxTransactionBytes {
+		return fmt.Errorf("a transaction has %d bytes, expected at most %d", len(transaction.data), int64(maxTransactionBytes))
 	}
-	count, err := w.file.Write(frame.encode(w.seed, sequence, w.offset, alignment))
+	count, err := w.file.Write(transaction.encode(w.seed, sequence, w.offset, alignment))
 	w.offset += int64(count)
 	return err
 }
 
-// writeFrame returns the frame's offset in the writer's segment once the frame is
-// synced. Only the last frame can therefore be torn. It requires writerToken.
-func (l *Log) writeFrame(frame *Frame, sequence uint64) (offset int64, err error) {
-	if l.writer != nil && l.writer.offset+int64(len(frame.data)) > l.config.SegmentBytes {
+// writeTransaction returns the transaction's offset in the writer's segment once the transaction is
+// synced. Only the last transaction can therefore be torn. It requires writerToken.
+func (l *Log) writeTransaction(transaction *Transaction, sequence uint64) (offset int64, err error) {
+	if l.writer != nil && l.writer.offset+int64(len(transaction.data)) > l.config.SegmentBytes {
 		if err := l.closeWriter(); err != nil {
 			return 0, err
 		}
@@ -164,12 +164,12 @@ func (l *Log) writeFrame(frame *Frame, sequence uint64) (offset int64, err error
 	if l.isDiskFull() {
 		// The last free blocks must hold many votes and truncations. Like any WAL,
 		// this relies on a torn write keeping the bytes that it does not change.
-		alignment = frameAlignment
+		alignment = transactionAlignment
 	} else if stepBytes := l.config.SegmentBytes / preallocationStepCount; offset >= w.allocatedBytes && stepBytes >= pageBytes {
 		w.allocatedBytes = min(offset+stepBytes, l.config.SegmentBytes)
 		_ = w.file.Preallocate(offset, w.allocatedBytes-offset) // It only prevents fragmentation.
 	}
-	if err := w.appendFrame(frame, sequence, alignment); err != nil {
+	if err := w.appendTransaction(transaction, sequence, alignment); err != nil {
 		return 0, err
 	}
 	return offset, w.file.SyncData()

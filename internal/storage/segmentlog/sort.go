@@ -48,7 +48,7 @@ func (l *Log) startSortIfDue(ctx context.Context, p policy) {
 	}
 	for _, s := range sort.victims {
 		s.skipsSort = true
-		_ = l.findGroups(ctx, s, sort.groups) // The entries after a damaged frame stay where they are.
+		_ = l.findGroups(ctx, s, sort.groups) // The entries after a damaged transaction stay where they are.
 	}
 }
 
@@ -95,13 +95,13 @@ func (l *Log) isInterleaved(s *segment) bool {
 		return false
 	}
 	defer file.Close()
-	var frame storedFrame
+	var transaction storedTransaction
 	var offset, changeCount int64
-	for groupID := uint64(0); offset < maxReadBytes; offset += frame.frameBytes {
-		if isValid, err := frame.readFrom(file, computeSeed(l.salt, s.number), offset); err != nil || !isValid {
+	for groupID := uint64(0); offset < maxReadBytes; offset += transaction.transactionBytes {
+		if isValid, err := transaction.readFrom(file, computeSeed(l.salt, s.number), offset); err != nil || !isValid {
 			return false
 		}
-		for _, op := range frame.operations {
+		for _, op := range transaction.operations {
 			if op.sizeBytes > 0 && op.groupID != groupID {
 				groupID, changeCount = op.groupID, changeCount+1
 			}

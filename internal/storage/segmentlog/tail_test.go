@@ -26,17 +26,17 @@ const (
 
 // commitWithoutTailRecord commits like a release that has no tail file.
 func (l *testLog) commitWithoutTailRecord(batch *pebble.Batch) error {
-	defer l.frame.reset()
+	defer l.transaction.reset()
 	require.NoError(l.t, batch.Set(appliedKey, appendUvarints(nil, l.tail.sequence+1), nil))
-	summary, err := l.syncFrame(&l.frame, l.tail.sequence+1, batch.Repr())
+	summary, err := l.syncTransaction(&l.transaction, l.tail.sequence+1, batch.Repr())
 	require.NoError(l.t, err)
-	summaries := []frameSummary{summary}
-	if l.endsWithEmptyFrame {
-		summary, err = l.syncFrame(&Frame{}, l.tail.sequence+2, make([]byte, batchrepr.HeaderLen))
+	summaries := []transactionSummary{summary}
+	if l.endsWithEmptyTransaction {
+		summary, err = l.syncTransaction(&Transaction{}, l.tail.sequence+2, make([]byte, batchrepr.HeaderLen))
 		require.NoError(l.t, err)
 		summaries = append(summaries, summary)
 	}
-	return l.publishFrames(summaries, batch)
+	return l.publishTransactions(summaries, batch)
 }
 
 func (l *testLog) requireVote(number int) {
@@ -53,7 +53,7 @@ func (l *testLog) truncateFile(path string, sizeBytes int64) {
 	require.NoError(l.t, file.Sync())
 }
 
-// logEndDamages each destroy the frame at offset of the segment at path.
+// logEndDamages each destroy the transaction at offset of the segment at path.
 var logEndDamages = map[string]func(l *testLog, path string, offset int64){
 	"flipped header": func(l *testLog, path string, offset int64) { l.flipBit(path, offset) },
 	"zeroed to the end": func(l *testLog, path string, offset int64) {
@@ -63,7 +63,7 @@ var logEndDamages = map[string]func(l *testLog, path string, offset int64){
 	"unreadable": func(l *testLog, _ string, offset int64) { l.addBadPage(offset / pageBytes) },
 }
 
-func TestDamagedLastFramesKeepTheirVotesAndIndexes(t *testing.T) {
+func TestDamagedLastTransactionsKeepTheirVotesAndIndexes(t *testing.T) {
 	for name, damage := range logEndDamages {
 		for _, damagedCount := range []int64{1, 2} {
 			l := startTestLog(t)
@@ -81,14 +81,14 @@ func TestDamagedLastFramesKeepTheirVotesAndIndexes(t *testing.T) {
 				image.requireVote(2)
 				image.requireVote(3)
 				require.Subset(t, []uint64{3, 4}[2-damagedCount:], image.listDamaged(1), name)
-				image.commitFrames(1)
+				image.commitTransactions(1)
 				image = image.loadCrashImage(1)
 			}
 		}
 	}
 }
 
-// On a full disk several frames share one block.
+// On a full disk several transactions share one block.
 func TestLossOfAnySuffixOfTheLogIsDetected(t *testing.T) {
 	for _, space := range []Space{{AvailableBytes: 1 << 30}, {}} {
 		l := startTestLog(t)
@@ -104,7 +104,7 @@ func TestLossOfAnySuffixOfTheLogIsDetected(t *testing.T) {
 				image := l.loadCrashImage(uint64(index))
 				logEndDamages[name](image, l.listSegmentPaths()[0], offset)
 				if err := image.open(); index < len(offsets)-2 {
-					require.ErrorIs(t, err, ErrDamaged, "frame %d", index+1)
+					require.ErrorIs(t, err, ErrDamaged, "transaction %d", index+1)
 				} else {
 					require.NoError(t, err)
 					require.Len(t, image.listDamaged(1), len(offsets)-index)
@@ -117,21 +117,21 @@ func TestLossOfAnySuffixOfTheLogIsDetected(t *testing.T) {
 
 func TestMissingLastSegmentCostsOnlyItsEntries(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(framesPerSegment + 1)
+	l.commitTransactions(transactionsPerSegment + 1)
 	image := l.loadCrashImage(1)
 	require.NoError(t, image.fs.Remove(l.listSegmentPaths()[1]))
 	for range 2 {
 		require.NoError(t, image.open())
-		require.Equal(t, []uint64{framesPerSegment + 1}, image.listDamaged(1))
+		require.Equal(t, []uint64{transactionsPerSegment + 1}, image.listDamaged(1))
 		image = image.loadCrashImage(1)
 	}
 }
 
-// A summary of extendedEntryCount entries needs the tail file's extension, and one of excessiveEntryCount an empty frame.
+// A summary of extendedEntryCount entries needs the tail file's extension, and one of excessiveEntryCount an empty transaction.
 const extendedEntryCount, excessiveEntryCount = 4000, 20000
 
-func TestLastFrameWithLargeSummaryIsRestoredOrDetected(t *testing.T) {
-	for entryCount, frameCount := range map[int]uint64{extendedEntryCount: 1, excessiveEntryCount: 2} {
+func TestLastTransactionWithLargeSummaryIsRestoredOrDetected(t *testing.T) {
+	for entryCount, transactionCount := range map[int]uint64{extendedEntryCount: 1, excessiveEntryCount: 2} {
 		for _, isDiskFull := range []bool{false, true} {
 			l := startTestLog(t)
 			if isDiskFull {
@@ -146,7 +146,7 @@ func TestLastFrameWithLargeSummaryIsRestoredOrDetected(t *testing.T) {
 				require.EqualValues(t, tailFileBytes, l.getTailFileBytes())
 			} else {
 				require.NoError(t, err)
-				require.Equal(t, frameCount, l.tail.sequence, "each frame costs a sync")
+				require.Equal(t, transactionCount, l.tail.sequence, "each transaction costs a sync")
 				image.requireVote(0)
 				image.requireConsistent()
 			}
@@ -164,7 +164,7 @@ func TestDamagedExtensionOfTheTailFile(t *testing.T) {
 	l := startTestLog(t)
 	l.addEntries(1, extendedEntryCount, 1)
 	l.commitVote(0)
-	// The record of frame 1 is in slot 1.
+	// The record of transaction 1 is in slot 1.
 	offsets := []int64{tailFileBytes + 128<<10, tailFileBytes + 3*128<<10}
 	for _, isUnreadable := range []bool{false, true} {
 		for _, damagedOffsets := range [][]int64{offsets[:1], offsets[1:], offsets} {
@@ -193,7 +193,7 @@ func TestDamagedExtensionOfTheTailFile(t *testing.T) {
 
 func TestOneBadBlockOfTheTailFileHasNoEffect(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(3)
+	l.commitTransactions(3)
 	for offset := int64(0); offset < tailFileBytes; offset += pageBytes {
 		for _, isUnreadable := range []bool{false, true} {
 			image := l.loadCrashImage(1)
@@ -209,21 +209,21 @@ func TestOneBadBlockOfTheTailFileHasNoEffect(t *testing.T) {
 	}
 }
 
-func TestLossOfTheLastFrameAndOfItsRecordIsDetected(t *testing.T) {
-	for frameCount := 1; frameCount <= 3; frameCount++ {
+func TestLossOfTheLastTransactionAndOfItsRecordIsDetected(t *testing.T) {
+	for transactionCount := 1; transactionCount <= 3; transactionCount++ {
 		l := startTestLog(t)
-		l.commitFrames(frameCount)
+		l.commitTransactions(transactionCount)
 		for name, damage := range map[string]func(*testLog){
 			"removed": func(l *testLog) { require.NoError(t, l.fs.Remove(tailFilePath)) },
 			"zeroed":  func(l *testLog) { l.writeAt(tailFilePath, make([]byte, tailFileBytes), 0) },
 			"both copies flipped": func(l *testLog) {
-				offset := int64(frameCount%2) * tailFileBytes / 4
+				offset := int64(transactionCount%2) * tailFileBytes / 4
 				l.flipBit(tailFilePath, offset)
 				l.flipBit(tailFilePath, offset+tailFileBytes/2)
 			},
 		} {
 			image := l.loadCrashImage(1)
-			image.truncateFile(l.listSegmentPaths()[0], int64(frameCount-1)*pageBytes)
+			image.truncateFile(l.listSegmentPaths()[0], int64(transactionCount-1)*pageBytes)
 			damage(image)
 			require.ErrorIs(t, image.open(), ErrDamaged, name)
 		}
@@ -232,7 +232,7 @@ func TestLossOfTheLastFrameAndOfItsRecordIsDetected(t *testing.T) {
 
 func TestUnreadableTailFileFailsTheStartAndKeepsTheStore(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(3)
+	l.commitTransactions(3)
 	image := l.loadCrashImage(1)
 	image.failReads(tailFilePath)
 	err := image.open()
@@ -268,10 +268,10 @@ func TestRepeatedlyTornTailRecordsLoseNothing(t *testing.T) {
 	}
 }
 
-// The read error is temporary, so the next replay would find two frames with one sequence.
-func TestUnreadableFrameThatWasNotAcknowledgedNeverReturns(t *testing.T) {
+// The read error is temporary, so the next replay would find two transactions with one sequence.
+func TestUnreadableTransactionThatWasNotAcknowledgedNeverReturns(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(2)
+	l.commitTransactions(2)
 	acknowledged := maps.Clone(l.groups)
 	l.injectError(faultfs.OperationWrite, TailFileName)
 	l.addEntries(2, 1, 1000)
@@ -280,15 +280,15 @@ func TestUnreadableFrameThatWasNotAcknowledgedNeverReturns(t *testing.T) {
 	l.groups, acknowledged[2] = acknowledged, modelGroup{}
 	l.addBadPage(2)
 	require.NoError(t, l.open())
-	l.commitFrames(1)
+	l.commitTransactions(1)
 	l = l.loadCrashImage(1)
 	require.NoError(t, l.open())
 	l.requireConsistent()
 }
 
-func TestDamagedFrameBeforeATornSummaryIsRestored(t *testing.T) {
+func TestDamagedTransactionBeforeATornSummaryIsRestored(t *testing.T) {
 	l := startTestLog(t)
-	l.commitFrames(2)
+	l.commitTransactions(2)
 	acknowledged := maps.Clone(l.groups)
 	l.injectError(faultfs.OperationWrite, TailFileName)
 	l.addEntries(1, 1, 2*pageBytes)
@@ -301,12 +301,12 @@ func TestDamagedFrameBeforeATornSummaryIsRestored(t *testing.T) {
 	require.Equal(t, []uint64{2}, l.listDamaged(1))
 }
 
-func TestFramesOfAReleaseWithoutTailFileAreProtectedAfterAStart(t *testing.T) {
+func TestTransactionsOfAReleaseWithoutTailFileAreProtectedAfterAStart(t *testing.T) {
 	for _, hasStaleFile := range []bool{false, true} {
 		l := startTestLog(t)
-		l.commitFrames(1)
+		l.commitTransactions(1)
 		l.omitsTailRecords = true
-		l.commitFrames(3)
+		l.commitTransactions(3)
 		image := l.loadCrashImage(1)
 		if !hasStaleFile {
 			require.NoError(t, image.fs.Remove(tailFilePath))
@@ -323,7 +323,7 @@ func TestFramesOfAReleaseWithoutTailFileAreProtectedAfterAStart(t *testing.T) {
 // startFormat3Log returns a log without a tail file.
 func startFormat3Log(t *testing.T) *testLog {
 	l := startTestLog(t)
-	l.omitsTailRecords, l.endsWithEmptyFrame = true, true
+	l.omitsTailRecords, l.endsWithEmptyTransaction = true, true
 	require.NoError(t, l.config.DB.Delete(appliedKey, pebble.NoSync))
 	require.NoError(t, l.saveCheckpoint(l.tail))
 	require.NoError(t, l.fs.Remove(tailFilePath))
@@ -346,7 +346,7 @@ func TestDamagedLastCommitOfFormat3KeepsItsVoteAndIndex(t *testing.T) {
 
 func TestPowerLossAtTheSwitchToFormat4LosesNothing(t *testing.T) {
 	former := startFormat3Log(t)
-	former.commitFrames(2)
+	former.commitTransactions(2)
 	l := former.loadCrashImage(1)
 	var images []*testLog
 	var mutex sync.Mutex // Pebble removes its obsolete files on another goroutine.
@@ -377,12 +377,12 @@ func TestPowerLossAtTheSwitchToFormat4LosesNothing(t *testing.T) {
 	image.requireVote(0)
 }
 
-func TestOnlyACloseWithoutLaterFramesIsClean(t *testing.T) {
+func TestOnlyACloseWithoutLaterTransactionsIsClean(t *testing.T) {
 	l := newTestLog(t, vfs.NewMem())
 	l.config.DisableMaintenance = false
 	require.NoError(t, l.open())
 	for range 2 {
-		l.commitFrames(1)
+		l.commitTransactions(1)
 		l.writeCheckpoint()
 		image := l.loadCrashImage(1)
 		require.NoError(t, image.open())

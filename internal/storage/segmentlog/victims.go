@@ -92,7 +92,7 @@ func (l *Log) selectVictims(p policy) (victims []*segment) {
 		if s.liveShare > costlyLiveShare {
 			limitBytes = costlyAllowedBytes
 		}
-		isWorthCopying := s.sizeBytes-s.liveBytes > s.sizeBytes/garbageDivisor+2*frameAlignment
+		isWorthCopying := s.sizeBytes-s.liveBytes > s.sizeBytes/garbageDivisor+2*transactionAlignment
 		isNeeded := isWorthCopying && (s.liveShare <= cheapLiveShare || agedBytes > limitBytes || (isUrgent && garbageBytes > limitBytes))
 		// Short segments join a rewrite that happens anyway, which bounds the number of files.
 		isMerged := len(victims) > 0 && s.sizeBytes < l.config.SegmentBytes/8

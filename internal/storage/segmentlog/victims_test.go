@@ -51,7 +51,7 @@ func TestCheckpointsDoNotWaitForTheSyncOfARewrite(t *testing.T) {
 			}
 			image := l.loadCrashImage(seed)
 			require.NoError(t, image.open())
-			require.LessOrEqual(t, image.active.frameBytes, checkpointSegmentCount*l.config.SegmentBytes)
+			require.LessOrEqual(t, image.active.transactionBytes, checkpointSegmentCount*l.config.SegmentBytes)
 			image.requireConsistent()
 
 			endStall()
@@ -62,7 +62,7 @@ func TestCheckpointsDoNotWaitForTheSyncOfARewrite(t *testing.T) {
 	}
 }
 
-// Only the copy of the sparsest segment has a frame of the size that fails.
+// Only the copy of the sparsest segment has a transaction of the size that fails.
 func TestFailingVictimDelaysNoOther(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

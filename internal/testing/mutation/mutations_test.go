@@ -138,7 +138,7 @@ var mutations = []mutation{
 	{
 		"migration-after-a-crash", "storage/identity/migrate.go",
 		[]edit{{"!store.WasClosedCleanly()", "false"}},
-		test{"node", "TestLostLastFrameOfFormat3LosesNoAcknowledgedRecord"},
+		test{"node", "TestLostLastTransactionOfFormat3LosesNoAcknowledgedRecord"},
 	},
 	{
 		"possible-image", "storage/identity/start.go",

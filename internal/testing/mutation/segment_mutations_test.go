@@ -7,7 +7,7 @@ var (
 
 var segmentMutations = []mutation{
 	{
-		"frame-sync", "storage/segmentlog/segment.go",
+		"transaction-sync", "storage/segmentlog/segment.go",
 		[]edit{{"w.file.SyncData()", "nil"}},
 		segmentCrashEnumeration,
 	},
@@ -17,12 +17,12 @@ var segmentMutations = []mutation{
 		segmentCrashEnumeration,
 	},
 	{
-		"segment-seed", "storage/segmentlog/frame.go",
+		"segment-seed", "storage/segmentlog/transaction.go",
 		[]edit{{"PutUint64(buffer[:], number)", "PutUint64(buffer[:], 0)"}},
-		test{"storage/segmentlog", "TestStaleFramesOfReusedSegmentAreIgnored"},
+		test{"storage/segmentlog", "TestStaleTransactionsOfReusedSegmentAreIgnored"},
 	},
 	{
-		"entry-checksum", "storage/segmentlog/frame.go",
+		"entry-checksum", "storage/segmentlog/transaction.go",
 		[]edit{{"index == expectedIndex &&", "index == expectedIndex ||"}},
 		test{"storage/segmentlog", "TestAlteredEntryIsNeitherReadNorCopied"},
 	},
@@ -57,28 +57,28 @@ var segmentMutations = []mutation{
 		test{"storage/segmentlog", "TestPowerLossInsideCheckpointAndRewrite"},
 	},
 	{
-		"replayed-frame-sync", "storage/segmentlog/replay.go",
-		[]edit{{"err := r.writeLastFrameAgain();", "err := error(nil);"}},
-		test{"storage/segmentlog", "TestReplayedFrameIsDurable"},
+		"replayed-transaction-sync", "storage/segmentlog/replay.go",
+		[]edit{{"err := r.writeLastTransactionAgain();", "err := error(nil);"}},
+		test{"storage/segmentlog", "TestReplayedTransactionIsDurable"},
 	},
 	{
-		"frame-after-damage", "storage/segmentlog/replay.go",
+		"transaction-after-damage", "storage/segmentlog/replay.go",
 		[]edit{{"isValid && headerOffset > offset {", "isValid && false {"}},
-		test{"storage/segmentlog", "TestInvalidFrameBeforeValidOneIsDamage"},
+		test{"storage/segmentlog", "TestInvalidTransactionBeforeValidOneIsDamage"},
 	},
 	{
 		"applied-sequence", "storage/segmentlog/replay.go",
 		[]edit{{"max(r.appliedSequence, r.requiredSequence)", "r.requiredSequence"}},
-		test{"storage/segmentlog", "TestLostLastFrameIsDamageIfPebbleHasIt"},
+		test{"storage/segmentlog", "TestLostLastTransactionIsDamageIfPebbleHasIt"},
 	},
 	{
-		"frame-summary", "storage/segmentlog/commit.go",
-		[]edit{{"frame.addSummary(l.lastSummary)", ""}},
+		"transaction-summary", "storage/segmentlog/commit.go",
+		[]edit{{"transaction.addSummary(l.lastSummary)", ""}},
 		test{"storage/segmentlog", "TestReplayWithEveryByteAltered"},
 	},
 	{
 		"commit-validation", "storage/segmentlog/commit.go",
-		[]edit{{"l.validator.validateCommit(frame.operations, batch)", "error(nil)"}},
+		[]edit{{"l.validator.validateCommit(transaction.operations, batch)", "error(nil)"}},
 		test{"storage/segmentlog", "TestInvalidCommitIsNotWritten"},
 	},
 	{
@@ -94,7 +94,7 @@ var segmentMutations = []mutation{
 	{
 		"tail-checkpoint", "storage/segmentlog/replay.go",
 		[]edit{{"r.needsCheckpoint = r.tailErr != nil", ""}},
-		test{"storage/segmentlog", "TestUnreadableFrameThatWasNotAcknowledgedNeverReturns"},
+		test{"storage/segmentlog", "TestUnreadableTransactionThatWasNotAcknowledgedNeverReturns"},
 	},
 	{
 		"checkpoint-padding", "storage/segmentlog/checkpoint.go",

@@ -150,7 +150,7 @@ func (a *attempt) makeBatch() *pb.Batch {
 		if !a.isSideloaded {
 			data = a.makeData(i)
 		}
-		batch.Frames = pb.AppendRecordFrame(batch.Frames, binary.BigEndian.AppendUint64(nil, a.id), data)
+		batch.Records = pb.AppendRecord(batch.Records, binary.BigEndian.AppendUint64(nil, a.id), data)
 		batch.InlineBytes += uint64(attemptIDBytes + len(data))
 	}
 	if a.key != nil {

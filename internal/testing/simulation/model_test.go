@@ -135,7 +135,7 @@ func (g *group) commitEntry(entry *logstore.Entry) {
 
 func (g *group) commitBatch(next *committedEntry, batch *pb.Batch, body *pb.Entry) {
 	payloadInfo := body.Payload
-	metadata, _, _, err := pb.ConsumeRecordFrame(batch.Frames)
+	metadata, _, _, err := pb.ConsumeRecord(batch.Records)
 	g.c.checkNoError(err, "decode record")
 	a := g.attempts[binary.BigEndian.Uint64(metadata)]
 	g.checkCommittedAppend(next, a, batch, payloadInfo)

@@ -172,9 +172,9 @@ func (w *workload) readRetainedRecords(ctx context.Context, g *group, options cl
 	return err
 }
 
-// injectLastFrameDamage damages the target's last frame while the other nodes that have its entries are down.
-// If the start took that frame for a torn write, the target and the lagging nodes would elect a log without them (I7).
-func (i *faultInjection) injectLastFrameDamage(ctx context.Context) error {
+// injectLastTransactionDamage damages the target's last transaction while the other nodes that have its entries are down.
+// If the start took that transaction for a torn write, the target and the lagging nodes would elect a log without them (I7).
+func (i *faultInjection) injectLastTransactionDamage(ctx context.Context) error {
 	laggingCount := (len(i.members) - 1) / 2
 	lagging, holders := i.others[:laggingCount], i.others[laggingCount:]
 	kill := func(own *faultInjection) error { return own.target.kill() }
@@ -186,7 +186,7 @@ func (i *faultInjection) injectLastFrameDamage(ctx context.Context) error {
 		func() error { return i.runOnEach(append([]*member{i.target}, holders...), kill) },
 		i.target.checkCrashImage,
 		func() error {
-			return i.damageDisks(ctx, diskdamage.NewInjector(diskdamage.ScopeLastFrame), forkRandom(i.random), []*member{i.target}, 4, nil)
+			return i.damageDisks(ctx, diskdamage.NewInjector(diskdamage.ScopeLastTransaction), forkRandom(i.random), []*member{i.target}, 4, nil)
 		},
 		func() error { return i.runOnEach(append([]*member{i.target}, lagging...), restart) },
 		func() error { wakeup.Sleep(ctx, 2*maxFaultDuration); return nil },

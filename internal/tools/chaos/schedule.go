@@ -83,7 +83,7 @@ var faults = []fault{
 	{name: "rollback-clean-stop", weight: 1, inject: (*faultInjection).injectRollbackToCleanStop, isCrash: true, isDamaging: true, isExclusive: true},
 	{name: "side-file-damage", weight: 1, inject: (*faultInjection).injectSideFileDamage, isDamaging: true},
 	{name: "main-store-damage", weight: 1, inject: (*faultInjection).injectMainStoreDamage, isCrash: true, isDamaging: true, isExclusive: true},
-	{name: "last-frame-damage", weight: 1, inject: (*faultInjection).injectLastFrameDamage, isCrash: true, isDamaging: true, isExclusive: true},
+	{name: "last-frame-damage", weight: 1, inject: (*faultInjection).injectLastTransactionDamage, isCrash: true, isDamaging: true, isExclusive: true},
 	{name: "record-damage", weight: 2, inject: (*faultInjection).injectRecordDamage, isDamaging: true, isExclusive: true},
 	{name: "record-damage-rebuild", weight: 1, inject: (*faultInjection).injectRecordDamageDuringRebuild, isCrash: true, isDamaging: true, isExclusive: true},
 	{name: finalFaultName},

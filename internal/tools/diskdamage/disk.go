@@ -24,21 +24,21 @@ type Kind string
 
 // The kinds of bytes in a data directory.
 const (
-	KindRecord          Kind = "record"
-	KindDroppedRecord   Kind = "dropped record"
-	KindRewrittenRecord Kind = "rewritten record"
-	KindEntryHeader     Kind = "entry header"
-	KindFrameHeader     Kind = "frame header"
-	KindFrameBatch      Kind = "frame batch"
-	KindFramePadding    Kind = "frame padding"
-	KindUnusedTail      Kind = "unused tail"
-	KindSideFile        Kind = "side file"
-	KindStagedFile      Kind = "staged file"
-	KindTable           Kind = "table"
-	KindWAL             Kind = "WAL"
-	KindManifest        Kind = "MANIFEST"
-	KindIdentity        Kind = identity.RecordFileName
-	KindOtherFile       Kind = "other file"
+	KindRecord             Kind = "record"
+	KindDroppedRecord      Kind = "dropped record"
+	KindRewrittenRecord    Kind = "rewritten record"
+	KindEntryHeader        Kind = "entry header"
+	KindTransactionHeader  Kind = "transaction header"
+	KindTransactionBatch   Kind = "transaction batch"
+	KindTransactionPadding Kind = "transaction padding"
+	KindUnusedTail         Kind = "unused tail"
+	KindSideFile           Kind = "side file"
+	KindStagedFile         Kind = "staged file"
+	KindTable              Kind = "table"
+	KindWAL                Kind = "WAL"
+	KindManifest           Kind = "MANIFEST"
+	KindIdentity           Kind = identity.RecordFileName
+	KindOtherFile          Kind = "other file"
 )
 
 // fileKinds is keyed by disjoint patterns.
@@ -54,7 +54,7 @@ type Disk struct {
 	FS        vfs.FS
 	Directory string
 	IsRunning bool
-	// CheckpointedSequence is a frame that no start replays any more, or 0 if none is known.
+	// CheckpointedSequence is a transaction that no start replays any more, or 0 if none is known.
 	CheckpointedSequence uint64
 	// HasReplica, if set, limits the groups whose entries on this disk count as intact copies.
 	HasReplica func(groupID uint64) bool
@@ -72,8 +72,8 @@ type region struct {
 	start, end int64
 	// entry is zero unless the region is a part of an entry that the node may need.
 	entry entryID
-	// frame is nil outside a frame.
-	frame *segmentlog.FrameLayout
+	// transaction is nil outside a transaction.
+	transaction *segmentlog.TransactionLayout
 }
 
 // scannedDisk is the content of a Disk at one moment.
@@ -81,19 +81,19 @@ type scannedDisk struct {
 	Disk
 	regions      []*region
 	lastSequence uint64
-	// durableEntries holds the entries of synced, intact frames that no later frame drops.
+	// durableEntries holds the entries of synced, intact transactions that no later transaction drops.
 	durableEntries map[entryID]bool
 }
 
-type scannedFrame struct {
-	*segmentlog.FrameLayout
+type scannedTransaction struct {
+	*segmentlog.TransactionLayout
 	path    string
 	content []byte
 }
 
 func (d Disk) scan(skippedPaths []string) (*scannedDisk, error) {
 	s := &scannedDisk{Disk: d, durableEntries: map[entryID]bool{}}
-	var frames []scannedFrame
+	var transactions []scannedTransaction
 	for _, directory := range []string{"", logstore.DirectoryName, sidestore.DirectoryName} {
 		names, err := d.FS.List(path.Join(d.Directory, directory))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -104,14 +104,14 @@ func (d Disk) scan(skippedPaths []string) (*scannedDisk, error) {
 			if !strings.HasPrefix(name, disk.SegmentPrefix) {
 				err = s.scanFile(filePath, path.Join(directory, name))
 			} else if !slices.Contains(skippedPaths, filePath) {
-				frames, err = s.scanSegment(filePath, frames)
+				transactions, err = s.scanSegment(filePath, transactions)
 			}
 			if err != nil {
 				return s, err
 			}
 		}
 	}
-	s.addFrames(frames)
+	s.addTransactions(transactions)
 	return s, nil
 }
 
@@ -155,52 +155,52 @@ func (s *scannedDisk) scanFile(filePath, relativePath string) error {
 	return err
 }
 
-// scanSegment adds the segment's unused tail, and appends its frames to frames.
-func (s *scannedDisk) scanSegment(filePath string, frames []scannedFrame) ([]scannedFrame, error) {
+// scanSegment adds the segment's unused tail, and appends its transactions to transactions.
+func (s *scannedDisk) scanSegment(filePath string, transactions []scannedTransaction) ([]scannedTransaction, error) {
 	content, err := s.readFile(filePath)
 	var end int64
-	for _, frame := range segmentlog.ListFrames(content) {
-		frames = append(frames, scannedFrame{&frame, filePath, content})
-		end, s.lastSequence = frame.End, max(s.lastSequence, frame.Sequence)
+	for _, transaction := range segmentlog.ListTransactions(content) {
+		transactions = append(transactions, scannedTransaction{&transaction, filePath, content})
+		end, s.lastSequence = transaction.End, max(s.lastSequence, transaction.Sequence)
 	}
 	s.addRegion(region{kind: KindUnusedTail, path: filePath, start: end, end: int64(len(content))})
-	return frames, err
+	return transactions, err
 }
 
-// isInTornWriteWindow reports whether frame may lack its record in the tail file, so that the next start may drop it.
-// The frame at lastSequence may be the empty one that ends its predecessor's commit.
-func (s *scannedDisk) isInTornWriteWindow(frame *segmentlog.FrameLayout) bool {
-	return frame != nil && frame.Sequence > 0 && frame.Sequence+1 >= s.lastSequence
+// isInTornWriteWindow reports whether transaction may lack its record in the tail file, so that the next start may drop it.
+// The transaction at lastSequence may be the empty one that ends its predecessor's commit.
+func (s *scannedDisk) isInTornWriteWindow(transaction *segmentlog.TransactionLayout) bool {
+	return transaction != nil && transaction.Sequence > 0 && transaction.Sequence+1 >= s.lastSequence
 }
 
-func (s *scannedDisk) addFrames(frames []scannedFrame) {
-	slices.SortStableFunc(frames, func(a, b scannedFrame) int { return cmp.Compare(a.Sequence, b.Sequence) })
+func (s *scannedDisk) addTransactions(transactions []scannedTransaction) {
+	slices.SortStableFunc(transactions, func(a, b scannedTransaction) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	liveValues := map[uint64][]*region{}
-	for _, frame := range frames {
+	for _, transaction := range transactions {
 		addPart := func(kind Kind, start, end int64, entry entryID) *region {
-			return s.addRegion(region{kind, frame.path, start, end, entry, frame.FrameLayout})
+			return s.addRegion(region{kind, transaction.path, start, end, entry, transaction.TransactionLayout})
 		}
-		addPart(KindFrameHeader, frame.Offset, frame.OperationsOffset, entryID{})
-		addPart(KindFrameBatch, frame.BatchOffset, frame.PaddingOffset, entryID{})
-		addPart(KindFramePadding, frame.PaddingOffset, frame.End, entryID{})
+		addPart(KindTransactionHeader, transaction.Offset, transaction.OperationsOffset, entryID{})
+		addPart(KindTransactionBatch, transaction.BatchOffset, transaction.PaddingOffset, entryID{})
+		addPart(KindTransactionPadding, transaction.PaddingOffset, transaction.End, entryID{})
 		kind := KindRecord
-		if frame.Sequence == 0 {
+		if transaction.Sequence == 0 {
 			kind = KindRewrittenRecord
 		}
-		for _, op := range frame.Operations {
+		for _, op := range transaction.Operations {
 			if op.End > 0 {
-				term, _ := binary.Uvarint(frame.content[min(op.ValueOffset+1, op.End):op.End]) // It follows the one byte of the entry type.
+				term, _ := binary.Uvarint(transaction.content[min(op.ValueOffset+1, op.End):op.End]) // It follows the one byte of the entry type.
 				entry := entryID{op.GroupID, op.FirstIndex, term}
 				addPart(KindEntryHeader, op.Offset, op.ValueOffset, entry)
 				liveValues[op.GroupID] = append(liveValues[op.GroupID], addPart(kind, op.ValueOffset, op.End, entry))
-			} else if frame.HasIntactBody && !s.isInTornWriteWindow(frame.FrameLayout) {
+			} else if transaction.HasIntactBody && !s.isInTornWriteWindow(transaction.TransactionLayout) {
 				liveValues[op.GroupID] = dropValues(liveValues[op.GroupID], op)
 			}
 		}
 	}
 	for groupID, values := range liveValues {
 		for _, value := range values {
-			if value.frame.HasIntactBody && !s.isInTornWriteWindow(value.frame) && (s.HasReplica == nil || s.HasReplica(groupID)) {
+			if value.transaction.HasIntactBody && !s.isInTornWriteWindow(value.transaction) && (s.HasReplica == nil || s.HasReplica(groupID)) {
 				s.durableEntries[value.entry] = true
 			}
 		}

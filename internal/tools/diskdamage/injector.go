@@ -57,9 +57,9 @@ type Injector struct {
 	scope Scope
 	// damagedCopies holds the names of the disks. A repaired copy stays in it.
 	damagedCopies map[entryID][]string
-	// malformedPaths holds, by disk, the segments whose frames can no longer be listed.
-	malformedPaths map[string][]string
-	damagedFrames  map[string]frameDamage
+	// malformedPaths holds, by disk, the segments whose transactions can no longer be listed.
+	malformedPaths      map[string][]string
+	damagedTransactions map[string]transactionDamage
 }
 
 // Scope says which bytes an Injector may damage. Each of the first three includes its predecessor.
@@ -73,16 +73,16 @@ const (
 	ScopeEveryCopy
 	// ScopeAllFiles is any damage. It may cost availability, and must cause no wrong answer.
 	ScopeAllFiles
-	// ScopeLastFrame is the part of ScopeAllFiles that looks like a torn write: damage to the last frame.
-	ScopeLastFrame
+	// ScopeLastTransaction is the part of ScopeAllFiles that looks like a torn write: damage to the last transaction.
+	ScopeLastTransaction
 )
 
 // NewInjector returns an Injector for undamaged disks.
 func NewInjector(scope Scope) *Injector {
-	return &Injector{scope: scope, damagedCopies: map[entryID][]string{}, malformedPaths: map[string][]string{}, damagedFrames: map[string]frameDamage{}}
+	return &Injector{scope: scope, damagedCopies: map[entryID][]string{}, malformedPaths: map[string][]string{}, damagedTransactions: map[string]transactionDamage{}}
 }
 
-// FindLastSequence returns the sequence of the last frame on disk, for its CheckpointedSequence after the next checkpoint.
+// FindLastSequence returns the sequence of the last transaction on disk, for its CheckpointedSequence after the next checkpoint.
 func (i *Injector) FindLastSequence(disk Disk) (uint64, error) {
 	scanned, err := disk.scan(i.malformedPaths[disk.Name])
 	return scanned.lastSequence, err
@@ -142,9 +142,9 @@ func (i *Injector) listCandidates(target *scannedDisk) (candidates [][]*region) 
 
 func (i *Injector) isInScope(target *scannedDisk, r *region) bool {
 	switch {
-	case i.scope == ScopeLastFrame:
-		return r.frame != nil && r.frame.Sequence > 0 && r.frame.Sequence == target.lastSequence
-	case i.scope == ScopeAllFiles || r.frame != nil:
+	case i.scope == ScopeLastTransaction:
+		return r.transaction != nil && r.transaction.Sequence > 0 && r.transaction.Sequence == target.lastSequence
+	case i.scope == ScopeAllFiles || r.transaction != nil:
 		return true
 	default:
 		// The staged file of a running node becomes a copy of an entry that is not known yet.
@@ -152,11 +152,11 @@ func (i *Injector) isInScope(target *scannedDisk, r *region) bool {
 	}
 }
 
-// frameDamage holds, by sequence, the damaged frames that a start may replay. The value is true if more than records are damaged.
-type frameDamage map[uint64]bool
+// transactionDamage holds, by sequence, the damaged transactions that a start may replay. The value is true if more than records are damaged.
+type transactionDamage map[uint64]bool
 
-// isReplayable reports whether each damaged frame has an intact summary in its successor.
-func (d frameDamage) isReplayable() bool {
+// isReplayable reports whether each damaged transaction has an intact summary in its successor.
+func (d transactionDamage) isReplayable() bool {
 	for sequence := range d {
 		if d[sequence+1] {
 			return false
@@ -173,8 +173,8 @@ func (i *Injector) admitDamage(damage Damage, target *scannedDisk, disks []*scan
 		end = start + faultfs.BlockBytes
 	}
 	var entries []entryID
-	frames := frameDamage{}
-	maps.Copy(frames, i.damagedFrames[target.Name])
+	transactions := transactionDamage{}
+	maps.Copy(transactions, i.damagedTransactions[target.Name])
 	for _, r := range target.regions {
 		if r.path != damage.Path || r.end <= start || r.start >= end {
 			continue
@@ -185,11 +185,11 @@ func (i *Injector) admitDamage(damage Damage, target *scannedDisk, disks []*scan
 		if r.entry != (entryID{}) {
 			entries = append(entries, r.entry)
 		}
-		if r.frame != nil && r.frame.Sequence > target.CheckpointedSequence {
-			frames[r.frame.Sequence] = frames[r.frame.Sequence] || damage.IsUnreadable || r.kind != KindRecord && r.kind != KindDroppedRecord
+		if r.transaction != nil && r.transaction.Sequence > target.CheckpointedSequence {
+			transactions[r.transaction.Sequence] = transactions[r.transaction.Sequence] || damage.IsUnreadable || r.kind != KindRecord && r.kind != KindDroppedRecord
 		}
 	}
-	if i.scope <= ScopeEveryCopy && !frames.isReplayable() {
+	if i.scope <= ScopeEveryCopy && !transactions.isReplayable() {
 		return false
 	}
 	for _, entry := range entries {
@@ -201,11 +201,11 @@ func (i *Injector) admitDamage(damage Damage, target *scannedDisk, disks []*scan
 			return false
 		}
 	}
-	i.damagedFrames[target.Name] = frames
+	i.damagedTransactions[target.Name] = transactions
 	for _, entry := range entries {
 		i.damagedCopies[entry] = append(i.damagedCopies[entry], target.Name)
 	}
-	if !damage.IsUnreadable && (damage.Kind == KindFrameHeader || damage.Kind == KindEntryHeader) {
+	if !damage.IsUnreadable && (damage.Kind == KindTransactionHeader || damage.Kind == KindEntryHeader) {
 		i.malformedPaths[target.Name] = append(i.malformedPaths[target.Name], damage.Path)
 	}
 	return true

@@ -31,7 +31,7 @@ func (l modelLog) addEntry(term uint64, recordCount int) modelLog {
 	entry, batch := &logstore.Entry{Position: l.getLast()}, &pb.Batch{RecordCount: uint32(recordCount)}
 	entry.Index, entry.Term, entry.NextOffset = entry.Index+1, term, entry.NextOffset+uint64(recordCount)
 	for range recordCount {
-		batch.Frames = pb.AppendRecordFrame(batch.Frames, nil, fmt.Appendf(nil, "%d/%d", entry.Index, term))
+		batch.Records = pb.AppendRecord(batch.Records, nil, fmt.Appendf(nil, "%d/%d", entry.Index, term))
 	}
 	entry.Body.Batches = []*pb.Batch{batch}
 	data, _ := entry.Body.MarshalVT()
@@ -51,20 +51,20 @@ func listRecords(t *testing.T, data []byte) (records []string) {
 
 // newSource serves the intact entries of log in pages of pageLength indexes.
 func newSource(log, intact modelLog, pageLength uint64) Source {
-	described := &pb.LogCopy{Base: testBase.ToProto(), LastIndex: log.getLast().Index, LastTerm: log.getLast().Term, TermOrigins: map[uint64]*pb.TermOrigin{}}
+	described := &pb.SourceLog{Base: testBase.ToProto(), LastIndex: log.getLast().Index, LastTerm: log.getLast().Term, TermOrigins: map[uint64]*pb.TermOrigin{}}
 	for i, entry := range log {
 		if previous := log[:i].getLast(); previous.Term != entry.Term {
 			described.TermOrigins[entry.Term] = &pb.TermOrigin{Index: entry.Index, PreviousTerm: previous.Term}
 		}
 	}
-	return func(_ context.Context, request *pb.CopyRequest) (*pb.CopyResponse, error) {
-		response, after := pb.NewCopyResponse(), request.GetEntriesAfterIndex()
-		if response.Copy = described; after > 0 && after+pageLength < described.LastIndex {
+	return func(_ context.Context, request *pb.SourceRequest) (*pb.SourceResponse, error) {
+		response, after := pb.NewSourceResponse(), request.GetEntriesAfterIndex()
+		if response.Log = described; after > 0 && after+pageLength < described.LastIndex {
 			response.Through = after + pageLength
 		}
 		for _, entry := range intact {
 			if after < entry.Index && entry.Index <= response.Through {
-				response.Entries = append(response.Entries, &pb.CopyResponse_StoredEntry{Index: entry.Index, Value: entry.Encode()})
+				response.Entries = append(response.Entries, &pb.SourceResponse_StoredEntry{Index: entry.Index, Value: entry.Encode()})
 			}
 		}
 		return response, nil

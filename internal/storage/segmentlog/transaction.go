@@ -11,16 +11,16 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// A frame is a header, operations, a Pebble batch and padding (see summary.go). The header holds, in little-endian order:
+// A transaction is a header, operations, a Pebble batch and padding (see summary.go). The header holds, in little-endian order:
 //
-//	8  XXH3 of the rest of the header, seeded with the salt, the segment's number and the frame's offset
+//	8  XXH3 of the rest of the header, seeded with the salt, the segment's number and the transaction's offset
 //	8  XXH3 of the operations and the batch
-//	8  the frame's sequence; in a segment of survivors, survivorFlag and the checkpoint's sequence, or 0 in format 2
+//	8  the transaction's sequence; in a segment of survivors, survivorFlag and the checkpoint's sequence, or 0 in format 2
 //	4  the length of the operations
 //	4  the length of the batch
-//	4  the length of the frame
+//	4  the length of the transaction
 //
-// The seed invalidates the stale frames of a recycled segment. An operation is one of:
+// The seed invalidates the stale transactions of a recycled segment. An operation is one of:
 //
 //	kindEntry, CRC-32C, group ID, index, length, value
 //	kindDrop, group ID, first index, last index
@@ -29,14 +29,14 @@ import (
 const (
 	headerBytes      = 36
 	entryPrefixBytes = 1 + 4
-	// Every frame starts at a multiple of frameAlignment.
-	frameAlignment = 64
+	// Every transaction starts at a multiple of transactionAlignment.
+	transactionAlignment = 64
 	// pageBytes is what a commit is padded to, so that no later write touches a page with acknowledged data.
 	pageBytes = 4096
 	// maxEntryBytes is far above any entry. It bounds what a wrong location makes a read allocate.
 	maxEntryBytes = 1 << 28
-	// maxFrameBytes keeps every offset within 32 bits.
-	maxFrameBytes           = 1 << 31
+	// maxTransactionBytes keeps every offset within 32 bits.
+	maxTransactionBytes     = 1 << 31
 	maxRetainedBufferBytes  = 16 << 20
 	maxRetainedSummaryBytes = 1 << 20
 
@@ -50,25 +50,25 @@ var crcTable = crc32.MakeTable(crc32.Castagnoli)
 type operation struct {
 	groupID uint64
 	indexRange
-	// offset is relative to the frame.
+	// offset is relative to the transaction.
 	offset, sizeBytes uint32
 }
 
-// Frame collects the operations of one commit. The zero value is empty.
-type Frame struct {
+// Transaction collects the operations of one commit. The zero value is empty.
+type Transaction struct {
 	data                        []byte
 	operations                  []operation
 	metadataBytes, summaryBytes int
 }
 
-func (f *Frame) reserveHeader() {
+func (f *Transaction) reserveHeader() {
 	if len(f.data) == 0 {
 		f.data = append(f.data, make([]byte, headerBytes)...)
 	}
 }
 
 // AddEntry adds the entry whose value is prefix followed by data. index must follow the group's last entry, if it has one.
-func (f *Frame) AddEntry(groupID, index uint64, prefix, data []byte) {
+func (f *Transaction) AddEntry(groupID, index uint64, prefix, data []byte) {
 	f.reserveHeader()
 	start := len(f.data)
 	f.data = appendUvarints(append(f.data, kindEntry, 0, 0, 0, 0), groupID, index, uint64(len(prefix)+len(data)))
@@ -77,29 +77,29 @@ func (f *Frame) AddEntry(groupID, index uint64, prefix, data []byte) {
 }
 
 // DropEntries drops the indexes from first through last, which must be a prefix or a suffix of the group's entries.
-func (f *Frame) DropEntries(groupID, first, last uint64) {
+func (f *Transaction) DropEntries(groupID, first, last uint64) {
 	f.reserveHeader()
 	f.data = appendUvarints(append(f.data, kindDrop), groupID, first, last)
 	f.operations = append(f.operations, operation{groupID: groupID, indexRange: indexRange{first, last}})
 }
 
-// IsEmpty reports whether the frame has no operation.
-func (f *Frame) IsEmpty() bool { return len(f.operations) == 0 }
+// IsEmpty reports whether the transaction has no operation.
+func (f *Transaction) IsEmpty() bool { return len(f.operations) == 0 }
 
-func (f *Frame) setMetadata(metadata []byte) {
+func (f *Transaction) setMetadata(metadata []byte) {
 	f.reserveHeader()
 	f.data, f.metadataBytes = append(f.data, metadata...), len(metadata)
 }
 
-func (f *Frame) reset() {
+func (f *Transaction) reset() {
 	if cap(f.data) > maxRetainedBufferBytes {
-		*f = Frame{}
+		*f = Transaction{}
 	}
-	*f = Frame{data: f.data[:0], operations: f.operations[:0]}
+	*f = Transaction{data: f.data[:0], operations: f.operations[:0]}
 }
 
-// encode returns the frame as it is stored at offset, padded to end at a multiple of alignment.
-func (f *Frame) encode(seed, sequence uint64, offset, alignment int64) []byte {
+// encode returns the transaction as it is stored at offset, padded to end at a multiple of alignment.
+func (f *Transaction) encode(seed, sequence uint64, offset, alignment int64) []byte {
 	for _, op := range f.operations {
 		if entry := f.data[op.offset:][:op.sizeBytes]; len(entry) > 0 {
 			binary.LittleEndian.PutUint32(entry[1:], computeEntryChecksum(entry, seed))
@@ -132,40 +132,40 @@ func computeSeed(salt, number uint64) uint64 {
 	return xxh3.HashSeed(buffer[:], salt)
 }
 
-type frameHeader struct {
-	bodyChecksum, sequence                    uint64
-	operationBytes, metadataBytes, frameBytes int64
+type transactionHeader struct {
+	bodyChecksum, sequence                          uint64
+	operationBytes, metadataBytes, transactionBytes int64
 }
 
-func decodeHeader(data []byte, seed uint64, offset int64) (header frameHeader, isValid bool) {
+func decodeHeader(data []byte, seed uint64, offset int64) (header transactionHeader, isValid bool) {
 	if len(data) < headerBytes {
 		return header, false
 	}
-	header = frameHeader{
+	header = transactionHeader{
 		binary.LittleEndian.Uint64(data[8:]), binary.LittleEndian.Uint64(data[16:]),
 		int64(binary.LittleEndian.Uint32(data[24:])), int64(binary.LittleEndian.Uint32(data[28:])), int64(binary.LittleEndian.Uint32(data[32:])),
 	}
-	return header, header.frameBytes%frameAlignment == 0 && header.frameBytes >= header.getBodyEnd() &&
+	return header, header.transactionBytes%transactionAlignment == 0 && header.transactionBytes >= header.getBodyEnd() &&
 		binary.LittleEndian.Uint64(data) == xxh3.HashSeed(data[8:headerBytes], seed+uint64(offset))
 }
 
-// storedFrame is a frame that was read back. Each readFrom reuses its memory.
-type storedFrame struct {
-	frameHeader
+// storedTransaction is a transaction that was read back. Each readFrom reuses its memory.
+type storedTransaction struct {
+	transactionHeader
 	offset     int64
 	data       []byte
 	operations []operation
 }
 
-// readFrom returns false if the file has no complete frame at offset. An invalid header reads as zeros.
-func (f *storedFrame) readFrom(file io.ReaderAt, seed uint64, offset int64) (isValid bool, err error) {
+// readFrom returns false if the file has no complete transaction at offset. An invalid header reads as zeros.
+func (f *storedTransaction) readFrom(file io.ReaderAt, seed uint64, offset int64) (isValid bool, err error) {
 	f.data, err = readAtMost(file, f.data, offset, headerBytes)
-	if f.frameHeader, isValid = decodeHeader(f.data, seed, offset); err != nil || !isValid {
-		f.frameHeader = frameHeader{}
+	if f.transactionHeader, isValid = decodeHeader(f.data, seed, offset); err != nil || !isValid {
+		f.transactionHeader = transactionHeader{}
 		return false, err
 	}
 	f.offset = offset
-	if f.data, err = readAtMost(file, f.data, offset, f.frameBytes); err != nil {
+	if f.data, err = readAtMost(file, f.data, offset, f.transactionBytes); err != nil {
 		return false, err
 	}
 	if !f.hasValidBody() {
@@ -174,17 +174,19 @@ func (f *storedFrame) readFrom(file io.ReaderAt, seed uint64, offset int64) (isV
 	return true, f.decodeOperations()
 }
 
-func (h frameHeader) getBodyEnd() int64 { return headerBytes + h.operationBytes + h.metadataBytes }
+func (h transactionHeader) getBodyEnd() int64 {
+	return headerBytes + h.operationBytes + h.metadataBytes
+}
 
-func (f *storedFrame) hasValidBody() bool {
+func (f *storedTransaction) hasValidBody() bool {
 	return int64(len(f.data)) >= f.getBodyEnd() && xxh3.Hash(f.data[headerBytes:f.getBodyEnd()]) == f.bodyChecksum
 }
 
-func (f *storedFrame) getMetadata() []byte {
+func (f *storedTransaction) getMetadata() []byte {
 	return f.data[headerBytes+f.operationBytes:][:f.metadataBytes]
 }
 
-func (f *storedFrame) decodeOperations() error {
+func (f *storedTransaction) decodeOperations() error {
 	f.operations = f.operations[:0]
 	end := int(headerBytes + f.operationBytes)
 	for rest := f.data[headerBytes:end]; len(rest) > 0; {
@@ -197,7 +199,7 @@ func (f *storedFrame) decodeOperations() error {
 			op.last, op.offset, op.sizeBytes = op.first, uint32(start), uint32(end-len(rest)-start)
 		}
 		if !isValid {
-			return fmt.Errorf("%w: the frame at offset %d has a malformed operation", ErrDamaged, f.offset)
+			return fmt.Errorf("%w: the transaction at offset %d has a malformed operation", ErrDamaged, f.offset)
 		}
 		f.operations = append(f.operations, op)
 	}

@@ -35,9 +35,9 @@ func (s *logSink) AppendEntry(raftEntry logstore.RaftEntry) error {
 
 // cutLog merges the records of an intact replica below beforeOffset.
 func (l *keyedLog) cutLog(t *testing.T, beforeOffset uint64) (*logSink, *pb.GroupState) {
-	sources := Sources{Nodes: []Source{newSource(l.entries, l.entries, 3), func(context.Context, *pb.CopyRequest) (*pb.CopyResponse, error) {
-		response := pb.NewCopyResponse()
-		response.Keys, response.Copy = l.keys, &pb.LogCopy{State: l.state.CloneVT(), CompleteKeyCount: l.state.KeyCount}
+	sources := Sources{Nodes: []Source{newSource(l.entries, l.entries, 3), func(context.Context, *pb.SourceRequest) (*pb.SourceResponse, error) {
+		response := pb.NewSourceResponse()
+		response.Keys, response.Log = l.keys, &pb.SourceLog{State: l.state.CloneVT(), CompleteKeyCount: l.state.KeyCount}
 		return response, nil
 	}}}
 	described, err := sources.DescribeLog(t.Context())

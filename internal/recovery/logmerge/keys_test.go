@@ -29,7 +29,7 @@ func (l *keyedLog) addEntry(day int64, batchCount int, isImport bool) {
 	entry.Body.Batches, entry.Body.TimeUnixMs, entry.Body.TimeUncertaintyMs = nil, day*dayMs, 1
 	for index := range batchCount {
 		name := fmt.Appendf(nil, "%d/%d", entry.Index, index)
-		batch := &pb.Batch{RecordCount: 1, Frames: pb.AppendRecordFrame(nil, nil, name), KeyHash: pb.HashKey(name), Digest: name, MetadataHash: 1}
+		batch := &pb.Batch{RecordCount: 1, Records: pb.AppendRecord(nil, nil, name), KeyHash: pb.HashKey(name), Digest: name, MetadataHash: 1}
 		if isImport {
 			batch.ImportFile = &api.ImportFile{Name: []byte("superseded")}
 			l.state.PinnedCounts = append(l.state.PinnedCounts, &pb.DailyCount{Day: day, Count: 1})
@@ -56,10 +56,10 @@ func (s *keySink) PutKey(record *pb.KeyRecord) error {
 
 // mergeCopy merges a copy that has truncated its first truncatedCount entries, and has only storedKeys.
 func (l *keyedLog) mergeCopy(t *testing.T, truncatedCount int, storedKeys []*pb.KeyRecord, completeKeyCount uint64) ([]*pb.KeyRecord, *api.RecoverGroupResponse) {
-	sources := Sources{Nodes: []Source{newSource(l.entries, l.entries[truncatedCount:], 3), func(context.Context, *pb.CopyRequest) (*pb.CopyResponse, error) {
-		response, base, state := pb.NewCopyResponse(), l.entries[:truncatedCount].getLast(), l.state.CloneVT()
+	sources := Sources{Nodes: []Source{newSource(l.entries, l.entries[truncatedCount:], 3), func(context.Context, *pb.SourceRequest) (*pb.SourceResponse, error) {
+		response, base, state := pb.NewSourceResponse(), l.entries[:truncatedCount].getLast(), l.state.CloneVT()
 		state.FirstOffset = base.NextOffset
-		response.Keys, response.Copy = storedKeys, &pb.LogCopy{Base: base.ToProto(), FirstOffset: base.NextOffset, State: state, CompleteKeyCount: completeKeyCount}
+		response.Keys, response.Log = storedKeys, &pb.SourceLog{Base: base.ToProto(), FirstOffset: base.NextOffset, State: state, CompleteKeyCount: completeKeyCount}
 		return response, nil
 	}}}
 	described, err := sources.DescribeLog(t.Context())

@@ -11,13 +11,13 @@ import (
 )
 
 // CompareLast orders copies as a Raft election orders logs.
-func (c *LogCopy) CompareLast(other *LogCopy) int {
+func (c *SourceLog) CompareLast(other *SourceLog) int {
 	return cmp.Or(cmp.Compare(c.GetLastTerm(), other.GetLastTerm()), cmp.Compare(c.GetLastIndex(), other.GetLastIndex()))
 }
 
 // Merge adds what other knows of the same group, and shares its messages. Every
 // field only advances in a log, so the order and the age of the copies do not matter.
-func (c *LogCopy) Merge(other *LogCopy) {
+func (c *SourceLog) Merge(other *SourceLog) {
 	if other.Base != nil && (c.Base == nil || other.Base.Index > c.Base.Index) {
 		c.Base = other.Base
 	}
@@ -42,7 +42,7 @@ func (c *LogCopy) Merge(other *LogCopy) {
 }
 
 // AddCommittedEntry records that the entry with index and term has committed.
-func (c *LogCopy) AddCommittedEntry(index, term uint64) {
+func (c *SourceLog) AddCommittedEntry(index, term uint64) {
 	if c.CommittedIndexes == nil {
 		c.CommittedIndexes = map[uint64]uint64{}
 	}
@@ -50,7 +50,7 @@ func (c *LogCopy) AddCommittedEntry(index, term uint64) {
 }
 
 // GetMaxTerm returns the highest term that an entry, a key or a producer names. A recovered group continues after it.
-func (c *LogCopy) GetMaxTerm() uint64 {
+func (c *SourceLog) GetMaxTerm() uint64 {
 	maxTerm := c.LastTerm
 	for term := range c.CommittedIndexes {
 		maxTerm = max(maxTerm, term)
@@ -60,12 +60,12 @@ func (c *LogCopy) GetMaxTerm() uint64 {
 
 // IsLostLaterEntry reports whether a committed entry is of a term whose entries are all lost.
 // Through CommitIndex, only a key or producer of the group that this one has replaced can name such a term.
-func (c *LogCopy) IsLostLaterEntry(index, term uint64) bool {
+func (c *SourceLog) IsLostLaterEntry(index, term uint64) bool {
 	return term > c.LastTerm && index > c.CommitIndex
 }
 
 // FindLaterTermIndex returns the lowest index that is known to have committed in a term after LastTerm, or 0.
-func (c *LogCopy) FindLaterTermIndex() (foundIndex uint64) {
+func (c *SourceLog) FindLaterTermIndex() (foundIndex uint64) {
 	for term, index := range c.CommittedIndexes {
 		if c.IsLostLaterEntry(index, term) {
 			foundIndex = min(index, cmp.Or(foundIndex, index))
@@ -74,33 +74,35 @@ func (c *LogCopy) FindLaterTermIndex() (foundIndex uint64) {
 	return foundIndex
 }
 
-// maxCopyPageBytes is the size at which a page of entries or keys ends.
-const maxCopyPageBytes = 256 << 10
+// maxSourcePageBytes is the size at which a page of entries or keys ends.
+const maxSourcePageBytes = 256 << 10
 
-// CopyPage fills a CopyResponse from one ordered scan.
-type CopyPage struct {
-	Response        *CopyResponse
+// SourcePage fills a SourceResponse from one ordered scan.
+type SourcePage struct {
+	Response        *SourceResponse
 	sizeBytes       int
 	lastAddedNumber uint64
 }
 
-// NewCopyResponse returns a response that is complete until a CopyPage overflows.
-func NewCopyResponse() *CopyResponse { return &CopyResponse{Through: math.MaxUint64} }
+// NewSourceResponse returns a response that is complete until a SourcePage overflows.
+func NewSourceResponse() *SourceResponse { return &SourceResponse{Through: math.MaxUint64} }
 
 // AddEntry keeps value, or returns false if the page is full.
-func (p *CopyPage) AddEntry(index uint64, value []byte) bool {
+func (p *SourcePage) AddEntry(index uint64, value []byte) bool {
 	hasRoom := p.reserveRoom(index, len(value))
 	if hasRoom {
-		p.Response.Entries = append(p.Response.Entries, &CopyResponse_StoredEntry{Index: index, Value: value})
+		p.Response.Entries = append(p.Response.Entries, &SourceResponse_StoredEntry{Index: index, Value: value})
 	}
 	return hasRoom
 }
 
 // SkipEntry counts a damaged entry, or returns false if the page is full.
-func (p *CopyPage) SkipEntry(index uint64) bool { return p.reserveRoom(index, maxCopyPageBytes/256) }
+func (p *SourcePage) SkipEntry(index uint64) bool {
+	return p.reserveRoom(index, maxSourcePageBytes/256)
+}
 
 // AddKey keeps record, or returns false if the page is full.
-func (p *CopyPage) AddKey(record *KeyRecord) bool {
+func (p *SourcePage) AddKey(record *KeyRecord) bool {
 	hasRoom := p.reserveRoom(record.Result.GetSequence(), record.SizeVT())
 	if hasRoom {
 		p.Response.Keys = append(p.Response.Keys, record)
@@ -109,8 +111,8 @@ func (p *CopyPage) AddKey(record *KeyRecord) bool {
 }
 
 // reserveRoom never ends a page between two items with one index or sequence.
-func (p *CopyPage) reserveRoom(number uint64, sizeBytes int) bool {
-	if p.sizeBytes >= maxCopyPageBytes && number != p.lastAddedNumber {
+func (p *SourcePage) reserveRoom(number uint64, sizeBytes int) bool {
+	if p.sizeBytes >= maxSourcePageBytes && number != p.lastAddedNumber {
 		p.Response.Through = min(p.Response.Through, number-1)
 		return false
 	}

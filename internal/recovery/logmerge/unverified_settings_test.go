@@ -18,7 +18,7 @@ func TestBeforeOffsetRefusesALaterSettingThatALostTermMayHaveOverwritten(t *test
 	sources := Sources{Nodes: []Source{newSource(log, log, 8)}}
 	described, err := sources.DescribeLog(t.Context())
 	require.NoError(t, err)
-	described.Merge(&pb.LogCopy{CommitIndex: 3, State: &pb.GroupState{Index: 3}, CommittedIndexes: map[uint64]uint64{2: 3, 3: 5}})
+	described.Merge(&pb.SourceLog{CommitIndex: 3, State: &pb.GroupState{Index: 3}, CommittedIndexes: map[uint64]uint64{2: 3, 3: 5}})
 	beforeOffset := uint64(1)
 	request := &pb.CloneRequest{Group: &pb.Descriptor{}, BeforeOffset: &beforeOffset}
 	_, err = sources.Merge(t.Context(), described, request, &recordingSink{t: t, records: map[uint64]string{}})

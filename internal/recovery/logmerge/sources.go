@@ -19,7 +19,7 @@ import (
 )
 
 // Source reads what one node holds. Its error fails the merge, because it proves no loss.
-type Source func(context.Context, *pb.CopyRequest) (*pb.CopyResponse, error)
+type Source func(context.Context, *pb.SourceRequest) (*pb.SourceResponse, error)
 
 // Sources are the nodes that hold parts of one group.
 type Sources struct {
@@ -28,14 +28,14 @@ type Sources struct {
 }
 
 // DescribeLog merges the nodes' descriptions.
-func (s Sources) DescribeLog(ctx context.Context) (*pb.LogCopy, error) {
-	merged := &pb.LogCopy{}
+func (s Sources) DescribeLog(ctx context.Context) (*pb.SourceLog, error) {
+	merged := &pb.SourceLog{}
 	for _, read := range s.Nodes {
-		response, err := read(ctx, &pb.CopyRequest{GroupId: s.GroupID})
+		response, err := read(ctx, &pb.SourceRequest{GroupId: s.GroupID})
 		if err != nil {
 			return nil, err
-		} else if response.Copy != nil {
-			merged.Merge(response.Copy)
+		} else if response.Log != nil {
+			merged.Merge(response.Log)
 		}
 	}
 	if merged.LastIndex == 0 {
@@ -45,9 +45,9 @@ func (s Sources) DescribeLog(ctx context.Context) (*pb.LogCopy, error) {
 }
 
 // visitPages visits the union of the nodes' pages that cover the positions in (after, last]. Items beyond its Through come again in the next page.
-func (s Sources) visitPages(ctx context.Context, after, last uint64, makeRequest func(after uint64) *pb.CopyRequest, visit func(*pb.CopyResponse) error) error {
+func (s Sources) visitPages(ctx context.Context, after, last uint64, makeRequest func(after uint64) *pb.SourceRequest, visit func(*pb.SourceResponse) error) error {
 	for after < last {
-		union := pb.NewCopyResponse()
+		union := pb.NewSourceResponse()
 		for _, read := range s.Nodes {
 			page, err := read(ctx, makeRequest(after))
 			if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -66,9 +66,9 @@ func (s Sources) visitPages(ctx context.Context, after, last uint64, makeRequest
 // visitKeys visits each key record that any node has, in the order of their sequences.
 func (s Sources) visitKeys(ctx context.Context, visit func(*pb.KeyRecord) error) error {
 	var visitedSequence uint64
-	return s.visitPages(ctx, 0, math.MaxUint64, func(after uint64) *pb.CopyRequest {
-		return &pb.CopyRequest{GroupId: s.GroupID, Part: &pb.CopyRequest_KeysAfterSequence{KeysAfterSequence: after}}
-	}, func(page *pb.CopyResponse) (err error) {
+	return s.visitPages(ctx, 0, math.MaxUint64, func(after uint64) *pb.SourceRequest {
+		return &pb.SourceRequest{GroupId: s.GroupID, Part: &pb.SourceRequest_KeysAfterSequence{KeysAfterSequence: after}}
+	}, func(page *pb.SourceResponse) (err error) {
 		slices.SortFunc(page.Keys, func(a, b *pb.KeyRecord) int { return cmp.Compare(a.Result.GetSequence(), b.Result.GetSequence()) })
 		for _, record := range page.Keys {
 			if sequence := record.Result.GetSequence(); err == nil && visitedSequence < sequence && sequence <= page.Through {
@@ -81,16 +81,16 @@ func (s Sources) visitKeys(ctx context.Context, visit func(*pb.KeyRecord) error)
 
 // visitEntries visits the entries of the described log that any node has intact, in order.
 // isVerified is false for an entry that may have been overwritten.
-func (s Sources) visitEntries(ctx context.Context, log *pb.LogCopy, visit func(entry *logstore.Entry, isVerified bool) error) error {
+func (s Sources) visitEntries(ctx context.Context, log *pb.SourceLog, visit func(entry *logstore.Entry, isVerified bool) error) error {
 	terms, lastIndex, verifiedIndex := newTermTable(log), log.LastIndex, log.LastIndex
 	// A leader whose entries are all lost has overwritten the log from this index on, and perhaps its earlier uncommitted entries.
 	if index := log.FindLaterTermIndex(); index > 0 {
 		lastIndex, verifiedIndex = min(lastIndex, index-1), log.CommitIndex
 	}
-	return s.visitPages(ctx, log.Base.GetIndex(), lastIndex, func(after uint64) *pb.CopyRequest {
-		return &pb.CopyRequest{GroupId: s.GroupID, Part: &pb.CopyRequest_EntriesAfterIndex{EntriesAfterIndex: after}}
-	}, func(page *pb.CopyResponse) error {
-		slices.SortFunc(page.Entries, func(a, b *pb.CopyResponse_StoredEntry) int { return cmp.Compare(a.Index, b.Index) })
+	return s.visitPages(ctx, log.Base.GetIndex(), lastIndex, func(after uint64) *pb.SourceRequest {
+		return &pb.SourceRequest{GroupId: s.GroupID, Part: &pb.SourceRequest_EntriesAfterIndex{EntriesAfterIndex: after}}
+	}, func(page *pb.SourceResponse) error {
+		slices.SortFunc(page.Entries, func(a, b *pb.SourceResponse_StoredEntry) int { return cmp.Compare(a.Index, b.Index) })
 		var candidates []*logstore.Entry
 		for i, stored := range page.Entries {
 			if stored.Index > min(page.Through, lastIndex) {
@@ -117,10 +117,10 @@ func (s Sources) visitEntries(ctx context.Context, log *pb.LogCopy, visit func(e
 // It stops and returns false at a chunk that no node has.
 func (s Sources) VisitChunks(ctx context.Context, entry *logstore.Entry, visit func([]byte) error) (isIntact bool, err error) {
 	for chunkIndex, checksum := range entry.Body.Payload.ChunkChecksums {
-		chunk := &pb.CopyRequest_Chunk{Index: entry.Index, Term: entry.Term, ChunkIndex: uint32(chunkIndex)}
+		chunk := &pb.SourceRequest_Chunk{Index: entry.Index, Term: entry.Term, ChunkIndex: uint32(chunkIndex)}
 		isFound := slices.ContainsFunc(s.Nodes, func(read Source) bool {
-			var response *pb.CopyResponse
-			response, err = read(ctx, &pb.CopyRequest{GroupId: s.GroupID, Part: &pb.CopyRequest_Chunk_{Chunk: chunk}})
+			var response *pb.SourceResponse
+			response, err = read(ctx, &pb.SourceRequest{GroupId: s.GroupID, Part: &pb.SourceRequest_Chunk_{Chunk: chunk}})
 			if err == nil && xxh3.Hash(response.Chunk) != checksum {
 				return false
 			} else if err == nil {

@@ -17,7 +17,7 @@ type termTable struct {
 	minTerm, maxTerm uint64
 }
 
-func newTermTable(log *pb.LogCopy) *termTable {
+func newTermTable(log *pb.SourceLog) *termTable {
 	t := &termTable{minTerm: log.Base.GetTerm(), maxTerm: log.LastTerm}
 	for t.maxTerm > t.minTerm {
 		origin := log.TermOrigins[t.maxTerm]
@@ -48,7 +48,7 @@ func (t *termTable) takeEntry(index uint64, candidates []*logstore.Entry) *logst
 
 // findOffsetConflict reports whether the offsets of an unverified entry do not fit those of the next
 // entry. One of the unverified entries was overwritten then, and keeping it would shift all later records.
-func (s Sources) findOffsetConflict(ctx context.Context, log *pb.LogCopy) (hasConflict bool, err error) {
+func (s Sources) findOffsetConflict(ctx context.Context, log *pb.SourceLog) (hasConflict bool, err error) {
 	if terms := newTermTable(log); terms.minTerm >= terms.maxTerm {
 		return false, nil
 	}

@@ -16,7 +16,7 @@ func TestMergeDropsEntriesThatALostTermHasOverwritten(t *testing.T) {
 	sources := Sources{Nodes: []Source{newSource(stale, stale, 8)}}
 	described, err := sources.DescribeLog(t.Context())
 	require.NoError(t, err)
-	described.Merge(&pb.LogCopy{CommitIndex: 2, State: &pb.GroupState{Index: 4}, CommittedIndexes: map[uint64]uint64{2: 2, 3: 4}})
+	described.Merge(&pb.SourceLog{CommitIndex: 2, State: &pb.GroupState{Index: 4}, CommittedIndexes: map[uint64]uint64{2: 2, 3: 4}})
 	sink := &recordingSink{t: t, records: map[uint64]string{}}
 	result, err := sources.Merge(t.Context(), described, &pb.CloneRequest{}, sink)
 	require.NoError(t, err)
@@ -31,7 +31,7 @@ func TestInheritedKeyOfALaterTermDropsNoCommittedEntry(t *testing.T) {
 	sources := Sources{Nodes: []Source{newSource(log, log, 8)}}
 	described, err := sources.DescribeLog(t.Context())
 	require.NoError(t, err)
-	described.Merge(&pb.LogCopy{CommitIndex: 4, CommittedIndexes: map[uint64]uint64{6: 3}})
+	described.Merge(&pb.SourceLog{CommitIndex: 4, CommittedIndexes: map[uint64]uint64{6: 3}})
 	sink := &recordingSink{t: t, records: map[uint64]string{}}
 	_, err = sources.Merge(t.Context(), described, &pb.CloneRequest{}, sink)
 	require.NoError(t, err)
@@ -55,7 +55,7 @@ func TestKeyOfALostTermDoesNotVouchForTheRecordThatItOverwrote(t *testing.T) {
 	// Offset 0 has committed, so its key can only be an added import ID.
 	for offset, expectedCount := range []int{1, 0} {
 		sink := &keyCountingSink{}
-		m := &merger{request: &pb.CloneRequest{}, log: &pb.LogCopy{LastTerm: 2, CommitIndex: 2}, sink: sink}
+		m := &merger{request: &pb.CloneRequest{}, log: &pb.SourceLog{LastTerm: 2, CommitIndex: 2}, sink: sink}
 		m.State, m.Report, m.last.NextOffset = &pb.GroupState{Index: 4, KeyCount: 1}, &api.RecoverGroupResponse{CommittedOffset: 1}, 2
 		require.NoError(t, m.addKey(&pb.KeyRecord{Result: &pb.AppendResult{Sequence: 1, Offset: uint64(offset), Index: 4, Term: 3}}))
 		require.Equal(t, expectedCount, sink.keyCount, "offset %d", offset)

@@ -22,7 +22,7 @@ func TestOldGapIsReportedIfItMayHoldPinnedKeysThatTheStateDoesNotCount(t *testin
 		"stream":        {run: &api.StreamRun{}, expectedCount: gapCount},
 	} {
 		state := &pb.GroupState{KeyCount: gapCount + replica.MaxKeyCount, FirstOffset: gapCount, Restore: test.restore}
-		m := &merger{log: &pb.LogCopy{State: state}, Result: Result{Report: &api.RecoverGroupResponse{}}}
+		m := &merger{log: &pb.SourceLog{State: state}, Result: Result{Report: &api.RecoverGroupResponse{}}}
 		counter, next := m.newKeyLossCounter(), &pb.KeyRecord{Result: &pb.AppendResult{Offset: gapCount}, StreamRun: test.run}
 		counter.observeGap(0, gapCount, next)
 		counter.observeRecord(next)

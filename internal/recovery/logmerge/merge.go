@@ -37,7 +37,7 @@ type Result struct {
 type merger struct {
 	Result
 	request *pb.CloneRequest
-	log     *pb.LogCopy
+	log     *pb.SourceLog
 	sink    Sink
 	// commitIndex includes the state's index, unless the state may stem from other entries than those of log.
 	commitIndex uint64
@@ -72,7 +72,7 @@ var errEndOfLog = errors.New("the log has reached before_offset")
 // Merge passes the described log to sink. Entries that are lost before the first intact one are
 // truncated, and those after the last one are dropped. Each other lost record becomes a
 // placeholder, which is empty and has api.LostRecordMetadata, so that later records keep their offsets.
-func (s Sources) Merge(ctx context.Context, log *pb.LogCopy, request *pb.CloneRequest, sink Sink) (Result, error) {
+func (s Sources) Merge(ctx context.Context, log *pb.SourceLog, request *pb.CloneRequest, sink Sink) (Result, error) {
 	m := &merger{request: request, log: log, sink: sink, commitIndex: log.CommitIndex, laterSettings: map[string]laterSetting{}}
 	if log.FindLaterTermIndex() == 0 {
 		m.commitIndex = max(m.commitIndex, log.State.GetIndex())
@@ -231,7 +231,7 @@ func (m *merger) addEntry(ctx context.Context, entry *logstore.Entry, isVerified
 		m.fitRestoreStep(body.Command.GetRestore())
 		return m.appendBody(entry.Position, body)
 	}
-	return m.appendEntry(entry.Position, replica.CopyEntry(entry))
+	return m.appendEntry(entry.Position, replica.CloneEntry(entry))
 }
 
 // computePreviousPosition gives the previous entry the term of entry, which is an upper bound.
@@ -261,9 +261,9 @@ func (m *merger) replaceEntries(end logstore.Position) error {
 	for m.last.Index < end.Index {
 		body, count := &pb.Entry{}, min(end.NextOffset-m.last.NextOffset, api.MaxBatchRecords)
 		if count > 0 {
-			frames := bytes.Repeat(pb.AppendRecordFrame(nil, []byte(api.LostRecordMetadata), nil), int(count))
+			records := bytes.Repeat(pb.AppendRecord(nil, []byte(api.LostRecordMetadata), nil), int(count))
 			body.TimeUnixMs, body.TimeUncertaintyMs, body.RestoredTimeUnixMs = m.timeUnixMs, m.timeUncertaintyMs, m.restoredTimeUnixMs
-			body.Batches = []*pb.Batch{{RecordCount: uint32(count), Frames: frames, InlineBytes: count * uint64(len(api.LostRecordMetadata))}}
+			body.Batches = []*pb.Batch{{RecordCount: uint32(count), Records: records, InlineBytes: count * uint64(len(api.LostRecordMetadata))}}
 		}
 		if m.last.Index >= m.State.Index {
 			m.Report.LostEntryCount++

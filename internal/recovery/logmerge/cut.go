@@ -29,16 +29,16 @@ func (m *merger) appendEntryPrefix(entry *logstore.Entry, firstOffset, beforeOff
 // buildBatchPrefix returns the first recordCount records of batch. They have no producer and
 // no key, because a retry of the whole batch is no duplicate. A stream keeps its key and loses its end.
 func buildBatchPrefix(batch *pb.Batch, recordCount uint32) (*pb.Batch, error) {
-	prefix, rest := &pb.Batch{RecordCount: recordCount, JobId: batch.JobId}, batch.Frames
+	prefix, rest := &pb.Batch{RecordCount: recordCount, JobId: batch.JobId}, batch.Records
 	prefix.TrimmedCount, prefix.TrimmedBytes, prefix.InlineBytes = batch.TrimmedCount, batch.TrimmedBytes, batch.TrimmedBytes
 	for range recordCount - batch.TrimmedCount {
-		metadata, data, next, err := pb.ConsumeRecordFrame(rest)
+		metadata, data, next, err := pb.ConsumeRecord(rest)
 		if err != nil {
 			return nil, err
 		}
 		prefix.InlineBytes, rest = prefix.InlineBytes+uint64(len(metadata)+len(data)), next
 	}
-	prefix.Frames = batch.Frames[:len(batch.Frames)-len(rest)]
+	prefix.Records = batch.Records[:len(batch.Records)-len(rest)]
 	if run := batch.StreamRun; run != nil {
 		run.EndPosition, run.LostEnd = run.EndPosition-uint64(batch.RecordCount-recordCount), true
 		prefix.KeyHash, prefix.Digest, prefix.MetadataHash, prefix.StreamRun = batch.KeyHash, batch.Digest, batch.MetadataHash, run

@@ -26,7 +26,7 @@ type keyCursor struct {
 	err             error
 }
 
-func (s Sources) newKeyCursor(ctx context.Context, log *pb.LogCopy, omitsUnverified bool) *keyCursor {
+func (s Sources) newKeyCursor(ctx context.Context, log *pb.SourceLog, omitsUnverified bool) *keyCursor {
 	c := &keyCursor{}
 	c.pullRecord, c.stop = iter.Pull(func(yield func(*pb.KeyRecord) bool) {
 		err := s.visitEntries(ctx, log, func(entry *logstore.Entry, isVerified bool) error {

@@ -11,7 +11,7 @@ const dayMs = int64(24 * time.Hour / time.Millisecond)
 
 // keyLossCounter tells the lost key records that no entry holds from the pruned ones. It takes the records and the gaps in the order of their sequences.
 type keyLossCounter struct {
-	log *pb.LogCopy
+	log *pb.SourceLog
 	// No replica has pruned by a later time than timeUnixMs, or evicted a sequence above evictableSequence.
 	timeUnixMs        int64
 	evictableSequence uint64
