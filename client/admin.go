@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/catalogversion"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 // Init creates the cluster from the first configured node and its join
@@ -102,7 +102,7 @@ func changeCatalog[Request, Response any](ctx context.Context, c *Client,
 		if err != nil {
 			return nil, err
 		}
-		response, err := callCluster(catalogversion.WithVersion(ctx, routes.CatalogVersion), c, router, method, request)
+		response, err := callCluster(rpc.WithCatalogVersion(ctx, routes.CatalogVersion), c, router, method, request)
 		if failure := api.AsError(err); !failure.GetSuperseded() || failure.Outcome != api.Outcome_OUTCOME_REFUSED {
 			return response, err
 		}

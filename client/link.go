@@ -16,7 +16,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/localpath"
-	"github.com/milvale/sidelog/internal/progress"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 // A copy doubles the I/O of a machine, so a local node that is slow, overloaded or restarting gets time.
@@ -52,7 +52,7 @@ type LinkResult struct {
 // LinkRecord replaces no file: it fails with CODE_CONFLICT if path has other contents. Never write to a linked file.
 func (g *Group) LinkRecord(ctx context.Context, record *api.Record, path string) (LinkResult, error) {
 	result, err := g.createRecordFile(ctx, record, path)
-	defer progress.Sustain(ctx)()
+	defer rpc.SustainProgress(ctx)()
 	if errors.Is(err, fs.ErrExist) {
 		result, err = LinkResult{Method: MethodExisting}, g.checkExistingFile(record, path)
 	}
@@ -90,7 +90,7 @@ func (g *Group) createRecordFile(ctx context.Context, record *api.Record, path s
 		return LinkResult{Method: MethodLinked}, linkErr
 	}
 	if err = g.WriteData(ctx, record, marker); err == nil {
-		defer progress.Sustain(ctx)()
+		defer rpc.SustainProgress(ctx)()
 		err = marker.Sync()
 	}
 	if err == nil {
@@ -134,7 +134,7 @@ func (g *Group) createLink(ctx context.Context, record *api.Record, markerPath, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	defer progress.Sustain(ctx)()
+	defer rpc.SustainProgress(ctx)()
 	request := &api.LinkRecordRequest{Group: g.name, GroupId: g.id, Offset: record.Offset, Digest: record.Digest, MarkerPath: markerPath}
 	if err := g.client.retry(ctx, router, func(ctx context.Context, target *node) error {
 		_, err := invoke(ctx, target, readConnection, api.NewLogClient, api.LogClient.LinkRecord, request)

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/milvale/sidelog/internal/payloadconn"
 	"github.com/milvale/sidelog/internal/peer/pacing"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 	payloadRedialDelay = 30 * time.Second
 )
 
-// payloadConn is a connection of package payloadconn. One call uses it at a time.
+// payloadConn is a connection of rpc/payload_connection.go. One call uses it at a time.
 type payloadConn struct {
 	// Conn is socket, or TLS on it.
 	net.Conn
@@ -155,14 +155,14 @@ func (n *node) dialPayloadConn(ctx context.Context, endpointID uint64) (*payload
 	conn := &payloadConn{Conn: socket, socket: socket, endpointID: endpointID, idleError: make(chan error)}
 	if config := n.client.config.getTLS(); config != nil {
 		config = config.Clone()
-		config.NextProtos = []string{payloadconn.Protocol}
+		config.NextProtos = []string{rpc.PayloadProtocol}
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(n.address) // gRPC has connected to it.
 		}
 		conn.Conn = tls.Client(socket, config)
 	}
 	stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	if conn.id, err = payloadconn.Open(conn.Conn, endpointID); !stopClosing() || err != nil {
+	if conn.id, err = rpc.OpenPayloadConnection(conn.Conn, endpointID); !stopClosing() || err != nil {
 		return nil, errors.Join(err, ctx.Err(), socket.Close())
 	}
 	conn.flow = n.client.link.NewFlow(socket)

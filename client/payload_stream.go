@@ -14,7 +14,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
-	"github.com/milvale/sidelog/internal/payloadconn"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 const (
@@ -119,7 +119,7 @@ func (s *uploadStream) writeFrame(data []byte) error {
 	if s.conn == nil {
 		return io.EOF
 	}
-	if s.conn.flow.MarkSending(); payloadconn.WriteFrame(s.conn.Conn, data) != nil {
+	if s.conn.flow.MarkSending(); rpc.WriteFrame(s.conn.Conn, data) != nil {
 		s.releaseConn(false)
 		return io.EOF
 	}
@@ -148,7 +148,7 @@ type downloadStream struct {
 	cancel context.CancelFunc
 	// request is nil once the first response has arrived.
 	request *api.ReadRecordRequest
-	frames  payloadconn.Reader
+	frames  rpc.FrameReader
 	// hasEnded is set once the gRPC stream has ended.
 	hasEnded atomic.Bool
 }

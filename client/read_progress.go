@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/milvale/sidelog/internal/progress"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 // minPayloadReadBytes is more than keepalives and heartbeats take, and less than a full TCP segment.
@@ -55,7 +55,7 @@ func (p *readProgress) watchAttempt(ctx context.Context, target *node, connectio
 			target.recordAnswer() // A saturated link also delays pings.
 			if positionBytes > p.maxPositionBytes {
 				p.maxPositionBytes = positionBytes
-				progress.Report(ctx)
+				rpc.ReportProgress(ctx)
 			}
 		}
 		timer.Reset(stallThreshold)

@@ -10,14 +10,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/milvale/sidelog/internal/progress"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 func TestReadProgressIgnoresKeepalivesAndRepeatedBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var read readProgress
 		var reportCount atomic.Int64
-		ctx, target := progress.WithReporter(t.Context(), func() { reportCount.Add(1) }), newNode(nil, "node:1")
+		ctx, target := rpc.WithProgressReporter(t.Context(), func() { reportCount.Add(1) }), newNode(nil, "node:1")
 		sender, receiver := net.Pipe()
 		defer sender.Close()
 		go func() { _, _ = io.Copy(io.Discard, countingConn{receiver, &target.receivedBytes[readConnection]}) }()

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/peer/pacing"
-	"github.com/milvale/sidelog/internal/progress"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 const sendSampleInterval = time.Second
@@ -44,7 +44,7 @@ func (p *pipeline) reportSendProgress(now time.Time) {
 	s.maxPositionBytes = s.positionBytes
 	for b := p.head; b != nil; b = b.next {
 		for _, call := range b.calls {
-			progress.Report(call.ctx)
+			rpc.ReportProgress(call.ctx)
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/peer/pacing"
-	"github.com/milvale/sidelog/internal/progress"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 type measuredSocket struct {
@@ -20,7 +20,7 @@ func (s *measuredSocket) ReadTraffic() pacing.Traffic { return s.traffic }
 
 func TestBatchReportsOnlyNewBytesAsProgress(t *testing.T) {
 	socket, now, reportCount := &measuredSocket{}, time.Now(), 0
-	head := &batch{calls: []call{{ctx: progress.WithReporter(t.Context(), func() { reportCount++ })}}}
+	head := &batch{calls: []call{{ctx: rpc.WithProgressReporter(t.Context(), func() { reportCount++ })}}}
 	p := &pipeline{head: head, target: &node{sockets: [connectionCount]net.Conn{socket}}, stream: &appendStream{}}
 	countReports := func(sampleCount int, stepBytes uint64, hasBacklog bool) int {
 		now = now.Add(time.Second)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/catalogversion"
+	"github.com/milvale/sidelog/internal/rpc"
 	"github.com/milvale/sidelog/internal/testing/devtest"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
@@ -24,7 +24,7 @@ func TestDelayedDeletionUndoesNoLaterRestore(t *testing.T) {
 		routes, err := cluster.ResolveGroups(t.Context(), &api.ResolveGroupsRequest{})
 		require.NoError(t, err)
 		f.restoreGroups(RestoreOptions{NewName: "copy"})
-		_, err = cluster.DeleteGroup(catalogversion.WithVersion(t.Context(), routes.CatalogVersion), &api.DeleteGroupRequest{Group: "copy", GroupId: target.ID()})
+		_, err = cluster.DeleteGroup(rpc.WithCatalogVersion(t.Context(), routes.CatalogVersion), &api.DeleteGroupRequest{Group: "copy", GroupId: target.ID()})
 		require.True(t, api.AsError(err).GetSuperseded(), "the deletion of the %s group returned %v", state, err)
 		f.requireSameRecords(f.readRecords(source), target)
 	}

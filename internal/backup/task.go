@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/milvale/sidelog/internal/progress"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 const (
@@ -84,7 +84,7 @@ func runTask(ctx context.Context, slots chan struct{}, idleTimeout time.Duration
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	return run(progress.WithReporter(ctx, t.reportProgress), t)
+	return run(rpc.WithProgressReporter(ctx, t.reportProgress), t)
 }
 
 // ErrNoProgress is wrapped by the error of a group or request that timed out.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/milvale/sidelog/internal/progress"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 // watchdog cancels a context when a timeout passes without progress. Unlike a
@@ -28,7 +28,7 @@ func startWatchdog(ctx context.Context, timeout time.Duration) (context.Context,
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress for %v (--timeout)", timeout)) })
 	w := &watchdog{timeout: timeout, cancel: cancel, timer: timer, progressTime: time.Now()}
-	return progress.WithReporter(ctx, w.reportProgress), w
+	return rpc.WithProgressReporter(ctx, w.reportProgress), w
 }
 
 func (w *watchdog) stop() {

@@ -29,7 +29,7 @@ func TestRecoveryCountsOnlyErrorsAboutASideFileAsDamage(t *testing.T) {
 			syscall.ENOENT: nil, syscall.EIO: nil, syscall.ENODATA: nil, syscall.EILSEQ: nil, syscall.EBADMSG: nil, syscall.EUCLEAN: nil,
 			syscall.EMFILE: syscall.EMFILE, syscall.ENOMEM: syscall.ENOMEM,
 		} {
-			service := &copyService{fs: openErrorFS{errno: errno}, directory: c.nodes[0].directory}
+			service := &recoveryService{fs: openErrorFS{errno: errno}, directory: c.nodes[0].directory}
 			chunk, err := service.readUncheckedChunk(sidestore.FileName{GroupID: 2, Index: 1, Term: 1}, 0)
 			require.ErrorIs(t, err, expectedErr, "errno: %v", errno)
 			require.Empty(t, chunk)

@@ -59,7 +59,7 @@ func (n *Node) checkLastSeenPositions() {
 
 func (n *Node) startDirectoryTasks() {
 	if len(n.FormerStoreIDs()) > 0 {
-		n.background.Go(n.closeSalvageOnStop)
+		n.background.Go(n.CloseSalvageOnStop)
 	}
 	n.runPeriodically("save of the sync position", 2*replica.TickInterval, n.newPositionSaver())
 	n.runPeriodically("copy of the peers' addresses", 2*replica.TickInterval, n.newAddressCopier())

@@ -6,6 +6,7 @@ import (
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/peer/transfer"
 	"github.com/milvale/sidelog/internal/peer/transport"
+	"github.com/milvale/sidelog/internal/recovery"
 	"github.com/milvale/sidelog/internal/storage/logstore"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
@@ -14,7 +15,7 @@ import (
 func (n *Node) createParts() {
 	n.writer = logstore.NewWriter(n.store)
 	n.settings.values.writer = n.writer
-	n.formerStores = newFormerStores(n.lifecycle, n.config, n.directory, n.files)
+	n.LostStores = recovery.NewLostStores(n.ctx, logstore.Config{FS: n.config.FS, Memory: n.config.Memory, Logger: n.logger}, n.directory, n.files)
 	n.reader = &storeReader{
 		lifecycle: n.lifecycle, store: n.store, files: n.files, clock: n.config.Clock, damagedEntries: n.damagedEntries, limits: newReadLimits(n.config.Memory),
 	}
@@ -56,8 +57,8 @@ func (n *Node) createRequestParts() {
 		lifecycle: n.lifecycle, registry: n.registry, workers: n.workers, reader: n.reader, files: n.files,
 		transfer: n.transfer, downloads: newDownloads(n.config.Memory),
 	}
-	n.copyService = &copyService{
-		lifecycle: n.lifecycle, fs: n.config.FS, directory: n.directory, formerStores: n.formerStores,
+	n.recoveryService = &recoveryService{
+		lifecycle: n.lifecycle, fs: n.config.FS, directory: n.directory, lostStores: n.LostStores,
 		revocations: n.revocations, workers: n.workers, store: n.store, reader: n.reader, writer: n.writer, files: n.files,
 		settings: n.settings, cloneSlots: semaphore.NewWeighted(maxCloneCount),
 	}

@@ -42,7 +42,7 @@ type fileRepairer struct {
 	files    *sidestore.Store
 	transfer *transfer.Service
 	workers  workerList
-	copies   *copyService
+	recovery *recoveryService
 }
 
 // repairFiles fetches an intact copy of each damaged side file. It reports whether any fetch failed.
@@ -73,7 +73,7 @@ func (r *fileRepairer) repairFile(reference sidestore.Reference) error {
 		return err
 	}
 	if err := r.transfer.Repair(r.ctx, reference, summary.Group.ListStores()); err != nil {
-		if isRepaired, copyErr := r.copies.repairFromLostStores(reference, summary.Group.ListStores()); !isRepaired {
+		if isRepaired, copyErr := r.recovery.repairFromLostStores(reference, summary.Group.ListStores()); !isRepaired {
 			return errors.Join(err, copyErr)
 		}
 	}

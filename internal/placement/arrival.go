@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/catalogversion"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 const (
@@ -34,16 +34,16 @@ func (t *changeTable) listVersionAges() []uint64 {
 // runAtVersion calls change at the version that the request names, or else at that of arrivalTime. It never begins
 // again at a later one, because the caller may have given up. A caller that still waits gets an error that it retries.
 func runAtVersion[Response any](ctx context.Context, s *Service, arrivalTime time.Time, change func(context.Context) (*Response, error)) (*Response, error) {
-	version, err := catalogversion.ParseIncomingVersion(ctx)
+	version, err := rpc.ParseIncomingCatalogVersion(ctx)
 	if err != nil {
 		return nil, err
 	} else if version != 0 || isForwarded(ctx) {
-		return change(catalogversion.WithVersion(ctx, version))
+		return change(rpc.WithCatalogVersion(ctx, version))
 	}
 	if version, err = s.readVersionAt(ctx, arrivalTime); err != nil {
 		return nil, err
 	}
-	response, err := change(catalogversion.WithVersion(ctx, version))
+	response, err := change(rpc.WithCatalogVersion(ctx, version))
 	if failure := api.AsError(err).CloneVT(); failure.GetSuperseded() && failure.Outcome == api.Outcome_OUTCOME_REFUSED {
 		failure.Code = api.Code_CODE_UNAVAILABLE
 		return nil, failure

@@ -1,6 +1,6 @@
 package placement
 
-// This file is the meta group's side of package catalogversion. The catalog's
+// This file is the meta group's side of rpc/catalog_version.go. The catalog's
 // version is Service.nextOffset, so every meta replica derives the changes from the log.
 
 import (
@@ -13,10 +13,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/catalogversion"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 // errChangePending makes leader.update call its change again after the next round.
@@ -112,7 +112,7 @@ func (l *leader) checkChange(ctx context.Context, key settingKey, isInEffect boo
 	} else if isInEffect {
 		return nil
 	}
-	return l.service.changes.checkUnchanged(key, catalogversion.GetVersion(ctx))
+	return l.service.changes.checkUnchanged(key, rpc.GetCatalogVersion(ctx))
 }
 
 // checkCreation refuses to create a group whose name was freed after the request began. It needs the lock.
@@ -120,7 +120,7 @@ func (l *leader) checkCreation(ctx context.Context, name string) error {
 	record := l.service.catalog.FindGroup(name)
 	switch {
 	case record == nil:
-		return l.service.changes.checkUnchanged(settingKey{groupName: name}, catalogversion.GetVersion(ctx))
+		return l.service.changes.checkUnchanged(settingKey{groupName: name}, rpc.GetCatalogVersion(ctx))
 	case l.deletionCounts[record.Config.GroupId] > 0, l.controller.GetConfig(record.Config.GroupId) == nil:
 		return errChangePending // The group may be sealed for its deletion already.
 	default:
@@ -139,5 +139,5 @@ func runChangeOnLeader[Request, Response any](
 	local func(*leader, context.Context, Request) (*Response, error),
 	remote func(api.ClusterClient, context.Context, Request, ...grpc.CallOption) (*Response, error),
 ) (*Response, error) {
-	return runAtVersion(ctx, s, catalogversion.GetArrivalTime(ctx), func(ctx context.Context) (*Response, error) { return runOnLeader(ctx, s, request, local, remote) })
+	return runAtVersion(ctx, s, rpc.GetArrivalTime(ctx), func(ctx context.Context) (*Response, error) { return runOnLeader(ctx, s, request, local, remote) })
 }

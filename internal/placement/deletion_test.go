@@ -13,8 +13,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
-	"github.com/milvale/sidelog/internal/catalogversion"
 	"github.com/milvale/sidelog/internal/placement/metapb"
+	"github.com/milvale/sidelog/internal/rpc"
 	"github.com/milvale/sidelog/internal/testing/devtest"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
@@ -86,7 +86,7 @@ func TestCreationOfAnExistingGroupSupersedesNoResize(t *testing.T) {
 		require.NoError(check, err)
 		_, err = cluster.CreateGroups(h.ctx, creation)
 		require.NoError(check, err)
-		_, err = cluster.SetReplicaCount(catalogversion.WithVersion(h.ctx, routes.CatalogVersion), &api.SetReplicaCountRequest{Group: "g", ReplicaCount: 5})
+		_, err = cluster.SetReplicaCount(rpc.WithCatalogVersion(h.ctx, routes.CatalogVersion), &api.SetReplicaCountRequest{Group: "g", ReplicaCount: 5})
 		require.NoError(check, err)
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/catalogversion"
+	"github.com/milvale/sidelog/internal/rpc"
 	"github.com/milvale/sidelog/internal/testing/devtest"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
@@ -34,7 +34,7 @@ func TestRetriedMarkLostIgnoresTheStoreThatHasMovedToTheAddress(t *testing.T) {
 	require.NoError(t, err)
 	markLost := func() {
 		request := &api.SetNodeStateRequest{Address: dead.Address, State: api.NodeState_NODE_STATE_LOST}
-		marked, err := via.SetNodeState(catalogversion.WithVersion(h.ctx, routes.CatalogVersion), request)
+		marked, err := via.SetNodeState(rpc.WithCatalogVersion(h.ctx, routes.CatalogVersion), request)
 		assert.NoError(t, err)
 		assert.Equal(t, []any{deadID, request.State}, []any{marked.GetStoreId(), marked.GetState()})
 	}

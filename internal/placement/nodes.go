@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/catalogversion"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/control"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 // GetNodeStatus describes this node.
@@ -79,7 +79,7 @@ func (l *leader) setNodeState(ctx context.Context, request *api.SetNodeStateRequ
 		isInEffect := control.HasReachedState(l.service.catalog.Stores[storeID], request.State)
 		return l.changeSetting(ctx, settingKey{storeID: storeID}, isInEffect, func() (err error) {
 			if request.State == api.NodeState_NODE_STATE_LOST && !isInEffect {
-				if status, err = l.findStoreLostSince(catalogversion.GetVersion(ctx), request.Address); status != nil || err != nil {
+				if status, err = l.findStoreLostSince(rpc.GetCatalogVersion(ctx), request.Address); status != nil || err != nil {
 					return err
 				}
 			}

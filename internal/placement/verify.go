@@ -12,10 +12,10 @@ import (
 	"unicode/utf8"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/health"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
-	"github.com/milvale/sidelog/internal/placement/health"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/placement/overview"
 	"github.com/milvale/sidelog/internal/wakeup"

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/milvale/sidelog/internal/health"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/placement/health"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/wakeup"
 )

@@ -10,7 +10,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
-	"github.com/milvale/sidelog/internal/progress"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 const (
@@ -29,7 +29,7 @@ type activeCall struct {
 	// response is the memory of the response that the handler builds. Only the handler uses it.
 	response memory.Charge
 	// activity follows the bytes of a gRPC call in both directions.
-	activity progress.Activity
+	activity rpc.Activity
 	// writingConn is nil unless writeResponse runs. An eviction closes it instead of caller.
 	writingConn atomic.Pointer[session]
 

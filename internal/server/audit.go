@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/catalogversion"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 // isDestructive reports whether request can drop data, stop a writer or reduce redundancy or access.
@@ -35,7 +35,7 @@ func isDestructive(request any) bool {
 // The log's reader can block that line, so the returned context has the request's arrival.
 func (s *server) auditStart(ctx context.Context, method string, request any) context.Context {
 	if isDestructive(request) && getSession(ctx).origin == nil {
-		ctx = catalogversion.WithArrival(ctx)
+		ctx = rpc.WithArrival(ctx)
 		s.writeAuditLine(getSession(ctx), method, request, "started")
 	}
 	return ctx

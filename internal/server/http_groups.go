@@ -6,8 +6,8 @@ import (
 	"net/http"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/catalogversion"
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 func handleListGroups(c *call) error {
@@ -46,7 +46,7 @@ func handleCreateGroup(c *call) error {
 	}
 	ctx, cancel := c.newContext()
 	defer cancel()
-	route, err := getSingleRoute(c.placement.CreateGroups(catalogversion.WithIncomingVersion(ctx, version), request))
+	route, err := getSingleRoute(c.placement.CreateGroups(rpc.WithIncomingCatalogVersion(ctx, version), request))
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func handleDeleteGroup(c *call) error {
 	}
 	ctx, cancel := c.newContext()
 	defer cancel()
-	if _, err := c.placement.DeleteGroup(catalogversion.WithIncomingVersion(ctx, version), request); err != nil {
+	if _, err := c.placement.DeleteGroup(rpc.WithIncomingCatalogVersion(ctx, version), request); err != nil {
 		return err
 	}
 	writeJSON(c.writer, http.StatusOK, object{"group": c.group, "deleted": true})

@@ -9,7 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
-	"github.com/milvale/sidelog/internal/progress"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 const (
@@ -89,13 +89,13 @@ func (l *slotLimit) release() { l.used.Add(-1) }
 // idleGuard puts a timeout on the blocking calls of a gRPC stream.
 type idleGuard struct {
 	expired  chan error
-	activity *progress.Activity
+	activity *rpc.Activity
 }
 
 // runWithIdleGuard runs handle and returns its result, or returns as soon as a
 // guarded call times out. gRPC has no deadline per message; only a return from
 // the handler unblocks the call, so handle runs on its own goroutine.
-func runWithIdleGuard(activity *progress.Activity, handle func(idleGuard) error) error {
+func runWithIdleGuard(activity *rpc.Activity, handle func(idleGuard) error) error {
 	results := make(chan error, 2)
 	go func() { results <- handle(idleGuard{results, activity}) }()
 	return <-results

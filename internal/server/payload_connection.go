@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/payloadconn"
+	"github.com/milvale/sidelog/internal/rpc"
 	"github.com/milvale/sidelog/internal/security"
 )
 
@@ -32,7 +32,7 @@ type payloadConnection struct {
 	isBorrowed atomic.Bool
 	// Between uploads, servePayloads waits on reader, and so notices a closed connection. It sends on hasFrames when
 	// an upload's first frame arrives, and leaves reader to that upload until uploadEnded. It closes hasFrames when it returns.
-	reader                 payloadconn.Reader
+	reader                 rpc.FrameReader
 	hasFrames, uploadEnded chan struct{}
 	// close ends servePayloads.
 	close context.CancelFunc
@@ -64,14 +64,14 @@ func (s *server) servePayloads(ctx context.Context, caller *session) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { caller.socket.Close() })
 	id, c := generateID(), &payloadConnection{
-		session: caller, reader: payloadconn.Reader{Source: caller.Conn},
+		session: caller, reader: rpc.FrameReader{Source: caller.Conn},
 		hasFrames: make(chan struct{}), uploadEnded: make(chan struct{}, 1), close: cancel,
 	}
 	defer close(c.hasFrames)
 	s.payloads.connections.Store(id, c)
 	defer s.payloads.connections.Delete(id)
 	timer := time.AfterFunc(handshakeTimeout, cancel)
-	err = payloadconn.Accept(caller.Conn, s.payloads.getID(caller), id)
+	err = rpc.AcceptPayloadConnection(caller.Conn, s.payloads.getID(caller), id)
 	if timer.Stop(); err != nil {
 		return err
 	}
@@ -184,7 +184,7 @@ func (b *borrowedConnection) finishDownload() {
 // writeFrame closes the connection if it fails, because a part of the frame may have been sent.
 func (b *borrowedConnection) writeFrame(data []byte) error {
 	_ = b.SetWriteDeadline(time.Now().Add(transferIdleTimeout)) // It fails only on a closed connection, which the write reports.
-	err := payloadconn.WriteFrame(b.Conn, data)
+	err := rpc.WriteFrame(b.Conn, data)
 	if err != nil {
 		b.close()
 	}

@@ -22,7 +22,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/memory"
-	"github.com/milvale/sidelog/internal/payloadconn"
+	"github.com/milvale/sidelog/internal/rpc"
 	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
@@ -51,7 +51,7 @@ func (d *payloadDialer) dial(ctx context.Context, address string) (net.Conn, err
 
 func (c *observedConn) Write(data []byte) (int, error) {
 	// A TLS client names its protocols in plaintext.
-	if !c.hasWritten && (bytes.HasPrefix(data, []byte(payloadconn.Magic)) || bytes.Contains(data, []byte(payloadconn.Protocol))) {
+	if !c.hasWritten && (bytes.HasPrefix(data, []byte(rpc.PayloadMagic)) || bytes.Contains(data, []byte(rpc.PayloadProtocol))) {
 		c.isPayload.Store(true)
 		c.dialer.conns.Store(c, nil)
 		if c.dialer.dialCount.Add(1); c.dialer.isRefusing {
@@ -250,10 +250,10 @@ func (c testCaller) openPayloadConnection(address string, endpointID uint64) (ne
 	c.t.Cleanup(func() { conn.Close() })
 	require.NoError(c.t, conn.SetDeadline(time.Now().Add(2*waitTimeout)))
 	if config := c.tls.Clone(); config != nil {
-		config.NextProtos, config.ServerName = []string{payloadconn.Protocol}, getHost(address)
+		config.NextProtos, config.ServerName = []string{rpc.PayloadProtocol}, getHost(address)
 		conn = tls.Client(conn, config)
 	}
-	id, err := payloadconn.Open(conn, endpointID)
+	id, err := rpc.OpenPayloadConnection(conn, endpointID)
 	return conn, id, err
 }
 
@@ -321,7 +321,7 @@ func TestPayloadConnectionRefusals(t *testing.T) {
 		require.NoError(t, err)
 		upload.sendConnectionID(id)
 		for _, frame := range test.frames {
-			_ = payloadconn.WriteFrame(conn, frame) // The node may have refused the upload already.
+			_ = rpc.WriteFrame(conn, frame) // The node may have refused the upload already.
 		}
 		if test.code == api.Code_CODE_UNAVAILABLE {
 			conn.Close()
@@ -344,11 +344,11 @@ func TestFramesWaitForAnUploadThatIsNotAdmitted(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var wire bytes.Buffer
-		require.NoError(t, payloadconn.WriteFrame(&wire, []byte("data")))
-		c := &payloadConnection{reader: payloadconn.Reader{Source: &wire}, hasFrames: make(chan struct{}), uploadEnded: make(chan struct{})}
+		require.NoError(t, rpc.WriteFrame(&wire, []byte("data")))
+		c := &payloadConnection{reader: rpc.FrameReader{Source: &wire}, hasFrames: make(chan struct{}), uploadEnded: make(chan struct{})}
 		time.AfterFunc(5*transferIdleTimeout, func() { c.uploadEnded <- <-c.hasFrames })
 		require.True(t, c.passNextUpload(t.Context()))
-		require.NoError(t, payloadconn.WriteFrame(&wire, []byte("data")))
+		require.NoError(t, rpc.WriteFrame(&wire, []byte("data")))
 		require.False(t, c.passNextUpload(t.Context()), "no upload takes these frames")
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/internal/node"
-	"github.com/milvale/sidelog/internal/progress"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 // uploadStream runs the protocol described at api.UploadRequest. It is also the
@@ -80,7 +80,7 @@ func (l *logService) receiveUpload(u *uploadStream, upload *node.Upload, header 
 	if u.hasPrefix = header.GetSizeBytes() < api.SideloadThresholdBytes; u.hasPrefix {
 		u.prefixBytes = api.SideloadThresholdBytes
 	}
-	staged, err := upload.Stage(progress.WithActivity(ctx, u.guard.activity), u, func() {
+	staged, err := upload.Stage(rpc.WithActivity(ctx, u.guard.activity), u, func() {
 		if upload.NeedsData() {
 			u.sendReady()
 		}

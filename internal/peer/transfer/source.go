@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/progress"
+	"github.com/milvale/sidelog/internal/rpc"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
@@ -111,7 +111,7 @@ func (r *sourceReader) waitForChunk(ctx context.Context, chunk *sidestore.Chunk)
 		case <-ctx.Done():
 			return isSlow, context.Cause(ctx)
 		case <-idleTimer.C:
-			remainingTime := progress.GetActivity(ctx).GetRemainingTime(sourceIdleTimeout)
+			remainingTime := rpc.GetActivity(ctx).GetRemainingTime(sourceIdleTimeout)
 			if remainingTime == 0 {
 				return isSlow, api.Refusedf(api.Code_CODE_TIMEOUT, "upload received no data for %v", sourceIdleTimeout)
 			}

@@ -7,10 +7,10 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/milvale/sidelog/internal/health"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/allocator"
 	"github.com/milvale/sidelog/internal/placement/catalog"
-	"github.com/milvale/sidelog/internal/placement/health"
 )
 
 const (

@@ -1,4 +1,4 @@
-package payloadconn
+package rpc
 
 import (
 	"bytes"
@@ -19,12 +19,12 @@ func TestOpenAcceptsOnlyTheAnswerOfItsNode(t *testing.T) {
 		io.Writer
 	}
 	var hello, answer bytes.Buffer
-	_, err := Open(connection{&answer, &hello}, endpointID)
+	_, err := OpenPayloadConnection(connection{&answer, &hello}, endpointID)
 	require.ErrorIs(t, err, io.EOF)
 	echo := hello.String()
-	require.Error(t, Accept(connection{strings.NewReader(echo), &answer}, endpointID+1, connectionID))
-	require.NoError(t, Accept(connection{&hello, &answer}, endpointID, connectionID))
-	id, err := Open(connection{&answer, io.Discard}, endpointID)
+	require.Error(t, AcceptPayloadConnection(connection{strings.NewReader(echo), &answer}, endpointID+1, connectionID))
+	require.NoError(t, AcceptPayloadConnection(connection{&hello, &answer}, endpointID, connectionID))
+	id, err := OpenPayloadConnection(connection{&answer, io.Discard}, endpointID)
 	require.NoError(t, err)
 	require.EqualValues(t, connectionID, id)
 
@@ -33,7 +33,7 @@ func TestOpenAcceptsOnlyTheAnswerOfItsNode(t *testing.T) {
 		"empty HTTP/2 SETTINGS": "\x00\x00\x00\x04\x00\x00\x00\x00\x00",
 		"echo":                  echo,
 	} {
-		_, err := Open(connection{strings.NewReader(foreignAnswer), io.Discard}, endpointID)
+		_, err := OpenPayloadConnection(connection{strings.NewReader(foreignAnswer), io.Discard}, endpointID)
 		require.ErrorContains(t, err, "payload connection starts with", name)
 	}
 }
@@ -50,7 +50,7 @@ func TestReaderSeparatesCallsAndReportsEveryCut(t *testing.T) {
 			endOffsets = append(endOffsets, wire.Len())
 		}
 		cutOffset := rapid.IntRange(0, wire.Len()).Draw(t, "cutOffset")
-		reader := &Reader{Source: iotest.HalfReader(bytes.NewReader(wire.Bytes()[:cutOffset]))}
+		reader := &FrameReader{Source: iotest.HalfReader(bytes.NewReader(wire.Bytes()[:cutOffset]))}
 		for index, frames := range calls {
 			data, err := io.ReadAll(reader)
 			if endOffsets[index] > cutOffset {

@@ -1,5 +1,4 @@
-// Package progress lets a timeout see the bytes that move before their message is complete.
-package progress
+package rpc
 
 import (
 	"context"
@@ -9,26 +8,28 @@ import (
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
+// This file lets a timeout see the bytes that move before their message is complete.
+
 type reporterKey struct{}
 
-// WithReporter returns a context whose reads and inline appends call report, from any goroutine, while bytes move. report must not block.
-func WithReporter(ctx context.Context, report func()) context.Context {
+// WithProgressReporter returns a context whose reads and inline appends call report, from any goroutine, while bytes move. report must not block.
+func WithProgressReporter(ctx context.Context, report func()) context.Context {
 	return context.WithValue(ctx, reporterKey{}, report)
 }
 
-// Report calls the reporter of ctx, if it has one.
-func Report(ctx context.Context) {
+// ReportProgress calls the reporter of ctx, if it has one.
+func ReportProgress(ctx context.Context) {
 	if report, ok := ctx.Value(reporterKey{}).(func()); ok {
 		report()
 	}
 }
 
-// Sustain reports progress until stop is called, during a step that waits for the local disk or has its own timeout.
-func Sustain(ctx context.Context) (stop func()) {
+// SustainProgress reports progress until stop is called, during a step that waits for the local disk or has its own timeout.
+func SustainProgress(ctx context.Context) (stop func()) {
 	ctx, stop = context.WithCancel(ctx)
 	go func() {
 		for wakeup.Sleep(ctx, 100*time.Millisecond) {
-			Report(ctx)
+			ReportProgress(ctx)
 		}
 	}()
 	return stop

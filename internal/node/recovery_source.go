@@ -13,6 +13,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/recovery"
 	"github.com/milvale/sidelog/internal/recovery/logmerge"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/scheduler"
@@ -27,19 +28,19 @@ import (
 // describeTimeout limits the wait for a replica's pending writes, because a recovery has no default timeout.
 const describeTimeout = 20 * time.Second
 
-// copyService reads copies of a group for a recovery, and clones them into a new replica.
-type copyService struct {
+// recoveryService reads copies of a group for a recovery, and clones them into a new replica.
+type recoveryService struct {
 	*lifecycle
-	fs           vfs.FS
-	directory    *identity.Directory
-	formerStores *formerStores
-	revocations  *revocations
-	settings     *settings
-	workers      workerList
-	store        *logstore.Store
-	reader       *storeReader
-	writer       *logstore.Writer
-	files        *sidestore.Store
+	fs          vfs.FS
+	directory   *identity.Directory
+	lostStores  *recovery.LostStores
+	revocations *revocations
+	settings    *settings
+	workers     workerList
+	store       *logstore.Store
+	reader      *storeReader
+	writer      *logstore.Writer
+	files       *sidestore.Store
 
 	cloneSlots *semaphore.Weighted
 	// findSuccessors is nil before SetSuccessorFinder.
@@ -49,13 +50,13 @@ type copyService struct {
 // SalvageFormerStores returns the user groups that the lost stores hold, and descriptors without members
 // for those that they knew to be deleted. It makes this node refuse the certificates that those stores knew to be revoked,
 // and adds the peers' addresses that they knew.
-func (s *copyService) SalvageFormerStores(ctx context.Context) (groups []*pb.Descriptor, err error) {
+func (s *recoveryService) SalvageFormerStores(ctx context.Context) (groups []*pb.Descriptor, err error) {
 	ctx, cancel := s.bindContext(ctx)
 	defer cancel()
-	err = s.formerStores.useSalvageSummary(ctx, func(salvage logstore.SalvageSummary) error {
+	err = s.lostStores.UseSalvageSummary(ctx, func(salvage logstore.SalvageSummary) error {
 		for groupID, salvaged := range salvage.GetSourceLogs() {
 			if groupID != replica.MetaGroupID {
-				groups = append(groups, cmp.Or(salvaged.Group.CloneVT(), pb.NewUnnamedDescriptor(groupID, s.formerStores.FormerStoreIDs()[0])))
+				groups = append(groups, cmp.Or(salvaged.Group.CloneVT(), pb.NewUnnamedDescriptor(groupID, s.lostStores.FormerStoreIDs()[0])))
 			}
 		}
 		for _, groupID := range salvage.ListDeletedGroups() {
@@ -79,23 +80,23 @@ func (n *Node) ReadCopy(ctx context.Context, request *pb.SourceRequest) (respons
 		return &pb.SourceResponse{DamagedTableCount: uint64(len(damagedTables))}, err
 	}
 	err = n.reader.readStore(func() (err error) {
-		response, err = n.readCopy(ctx, request)
+		response, err = n.readSource(ctx, request)
 		return err
 	})
 	return response, err
 }
 
-func (s *copyService) readCopy(ctx context.Context, request *pb.SourceRequest) (response *pb.SourceResponse, err error) {
+func (s *recoveryService) readSource(ctx context.Context, request *pb.SourceRequest) (response *pb.SourceResponse, err error) {
 	groupID, response := request.GetGroupId(), pb.NewSourceResponse()
 	switch part := request.GetPart().(type) {
 	case *pb.SourceRequest_EntriesAfterIndex:
 		err = errors.Join(s.store.ReadEntryPage(groupID, part.EntriesAfterIndex, response),
-			s.formerStores.useSalvage(ctx, func(salvage *logstore.Salvage) error {
+			s.lostStores.UseSalvage(ctx, func(salvage *logstore.Salvage) error {
 				return salvage.ReadEntryPage(groupID, part.EntriesAfterIndex, response)
 			}))
 	case *pb.SourceRequest_KeysAfterSequence:
 		err = errors.Join(s.store.ReadKeyPage(groupID, part.KeysAfterSequence, response),
-			s.formerStores.useSalvage(ctx, func(salvage *logstore.Salvage) error {
+			s.lostStores.UseSalvage(ctx, func(salvage *logstore.Salvage) error {
 				return salvage.ReadKeyPage(groupID, part.KeysAfterSequence, response)
 			}))
 	case *pb.SourceRequest_Chunk_:
@@ -111,7 +112,7 @@ func (s *copyService) readCopy(ctx context.Context, request *pb.SourceRequest) (
 }
 
 // describeSource returns nil if the node holds nothing of the group.
-func (s *copyService) describeSource(ctx context.Context, groupID uint64) (*pb.SourceLog, error) {
+func (s *recoveryService) describeSource(ctx context.Context, groupID uint64) (*pb.SourceLog, error) {
 	workerCtx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	described, err := callWorker(workerCtx, s.workers.getWorker(groupID), func(set *replica.Set, done func(*pb.SourceLog, *api.Error)) {
@@ -122,7 +123,7 @@ func (s *copyService) describeSource(ctx context.Context, groupID uint64) (*pb.S
 	} else if err != nil {
 		return nil, err
 	}
-	err = s.formerStores.useSalvage(ctx, func(salvage *logstore.Salvage) error {
+	err = s.lostStores.UseSalvage(ctx, func(salvage *logstore.Salvage) error {
 		if salvaged := salvage.GetSourceLogs()[groupID]; salvaged != nil {
 			described = cmp.Or(described, &pb.SourceLog{})
 			described.Merge(salvaged)
@@ -133,7 +134,7 @@ func (s *copyService) describeSource(ctx context.Context, groupID uint64) (*pb.S
 }
 
 // readUncheckedChunk reads a side file by name, because that of a lost store has no reference. It returns fewer bytes for a damaged file.
-func (s *copyService) readUncheckedChunk(name sidestore.FileName, chunkIndex int64) ([]byte, error) {
+func (s *recoveryService) readUncheckedChunk(name sidestore.FileName, chunkIndex int64) ([]byte, error) {
 	file, err := s.fs.Open(getSidePath(s.directory, name))
 	if errors.Is(err, fs.ErrNotExist) || disk.IsUnreadable(err) {
 		return nil, nil
@@ -150,13 +151,13 @@ func (s *copyService) readUncheckedChunk(name sidestore.FileName, chunkIndex int
 }
 
 // stageRetainedFile reports whether a lost store's side file matches the payload info of request, and is now staged.
-func (s *copyService) stageRetainedFile(ctx context.Context, request replica.FetchRequest) (isStaged bool) {
-	if ctx.Err() != nil || len(s.formerStores.FormerStoreIDs()) == 0 {
+func (s *recoveryService) stageRetainedFile(ctx context.Context, request replica.FetchRequest) (isStaged bool) {
+	if ctx.Err() != nil || len(s.lostStores.FormerStoreIDs()) == 0 {
 		return false
 	}
 	name := sidestore.FileName{GroupID: request.GroupID, Index: request.Index, Term: request.Term}
 	reference := sidestore.Reference{Name: name, PayloadInfo: request.PayloadInfo}
-	isIntact, err := logmerge.Sources{GroupID: name.GroupID, Nodes: []logmerge.Source{s.readCopy}}.HasPayload(ctx, newPayloadEntry(reference))
+	isIntact, err := logmerge.Sources{GroupID: name.GroupID, Nodes: []logmerge.Source{s.readSource}}.HasPayload(ctx, newPayloadEntry(reference))
 	if isIntact {
 		isStaged, err = s.files.StageRetained(reference)
 	}
@@ -169,13 +170,13 @@ func (s *copyService) stageRetainedFile(ctx context.Context, request replica.Fet
 }
 
 // SetSuccessorFinder sets the function that returns other stores which may keep the files of storeIDs.
-func (s *copyService) SetSuccessorFinder(find func(ctx context.Context, storeIDs []uint64) []logmerge.Source) {
+func (s *recoveryService) SetSuccessorFinder(find func(ctx context.Context, storeIDs []uint64) []logmerge.Source) {
 	s.findSuccessors.Store(&find)
 }
 
 // repairFromLostStores replaces a damaged file with the one that a lost member has left in its successor's directory.
 // A group whose other voter lacks that file commits nothing, so it cannot wait for the successor to become a member.
-func (s *copyService) repairFromLostStores(reference sidestore.Reference, memberStoreIDs []uint64) (isRepaired bool, _ error) {
+func (s *recoveryService) repairFromLostStores(reference sidestore.Reference, memberStoreIDs []uint64) (isRepaired bool, _ error) {
 	sources := logmerge.Sources{GroupID: reference.Name.GroupID}
 	if find := s.findSuccessors.Load(); find != nil {
 		sources.Nodes = (*find)(s.ctx, memberStoreIDs)

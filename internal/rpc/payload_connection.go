@@ -1,15 +1,4 @@
-// Package payloadconn is the wire format of a payload connection, which carries the data of one
-// Upload or ReadRecord call at a time, beside the call's gRPC stream. gRPC copies each received byte twice,
-// in frames of 16 KiB. Here the kernel copies it straight into the buffer that goes to the disk or the caller.
-//
-//	client: Magic | endpoint ID u64            what the gRPC stream has named: a node process and a certificate name
-//	node:   answerMagic | connection ID u64    or it closes the connection
-//	then, for each call that names the connection ID, from the sender of the record:
-//	        (length u32 | data)... | length 0
-//
-// Integers are big-endian. The record's digest covers the data, so frames have no checksum.
-// Everything else, including every error, stays on the gRPC stream. A call that fails closes the connection.
-package payloadconn
+package rpc
 
 import (
 	"bytes"
@@ -20,13 +9,25 @@ import (
 	"net"
 )
 
+// This file is the wire format of a payload connection, which carries the data of one
+// Upload or ReadRecord call at a time, beside the call's gRPC stream. gRPC copies each received byte twice,
+// in frames of 16 KiB. Here the kernel copies it straight into the buffer that goes to the disk or the caller.
+//
+//	client: PayloadMagic | endpoint ID u64     what the gRPC stream has named: a node process and a certificate name
+//	node:   answerMagic | connection ID u64    or it closes the connection
+//	then, for each call that names the connection ID, from the sender of the record:
+//	        (length u32 | data)... | length 0
+//
+// Integers are big-endian. The record's digest covers the data, so frames have no checksum.
+// Everything else, including every error, stays on the gRPC stream. A call that fails closes the connection.
+
 const (
-	// Magic starts a payload connection. No HTTP, HTTP/2, TLS or peer stream starts with its first byte.
-	Magic = "\x01SIDELOG"
+	// PayloadMagic starts a payload connection. No HTTP, HTTP/2, TLS or peer stream starts with its first byte.
+	PayloadMagic = "\x01SIDELOG"
 	// answerMagic tells a node from a proxy that answers with an HTTP status or with HTTP/2 settings.
 	answerMagic = "\x02SIDELOG"
-	// Protocol is the ALPN identifier of a payload connection.
-	Protocol = "sidelog-payload"
+	// PayloadProtocol is the ALPN identifier of a payload connection.
+	PayloadProtocol = "sidelog-payload"
 
 	headerBytes = 4
 )
@@ -45,9 +46,9 @@ func readExpected(conn io.Reader, expected []byte) error {
 	return err
 }
 
-// Open is the client's side of the handshake.
-func Open(conn io.ReadWriter, endpointID uint64) (connectionID uint64, err error) {
-	if _, err := conn.Write(appendID(Magic, endpointID)); err != nil {
+// OpenPayloadConnection is the client's side of the handshake.
+func OpenPayloadConnection(conn io.ReadWriter, endpointID uint64) (connectionID uint64, err error) {
+	if _, err := conn.Write(appendID(PayloadMagic, endpointID)); err != nil {
 		return 0, err
 	}
 	if err = readExpected(conn, []byte(answerMagic)); err == nil {
@@ -56,9 +57,9 @@ func Open(conn io.ReadWriter, endpointID uint64) (connectionID uint64, err error
 	return connectionID, err
 }
 
-// Accept is the node's side of the handshake. It fails unless the client names endpointID.
-func Accept(conn io.ReadWriter, endpointID, connectionID uint64) error {
-	err := readExpected(conn, appendID(Magic, endpointID))
+// AcceptPayloadConnection is the node's side of the handshake. It fails unless the client names endpointID.
+func AcceptPayloadConnection(conn io.ReadWriter, endpointID, connectionID uint64) error {
+	err := readExpected(conn, appendID(PayloadMagic, endpointID))
 	if err == nil {
 		_, err = conn.Write(appendID(answerMagic, connectionID))
 	}
@@ -71,8 +72,8 @@ func WriteFrame(conn io.Writer, data []byte) error {
 	return err
 }
 
-// Reader reads the frames of consecutive calls from Source, without a buffer.
-type Reader struct {
+// FrameReader reads the frames of consecutive calls from Source, without a buffer.
+type FrameReader struct {
 	Source io.Reader
 	header [headerBytes]byte
 	// remainingBytes is the unread part of the current frame, if hasHeader.
@@ -81,7 +82,7 @@ type Reader struct {
 }
 
 // WaitForFrame returns the number of unread bytes in the current frame, which is 0 only at the end of a call's frames.
-func (r *Reader) WaitForFrame() (remainingBytes int, err error) {
+func (r *FrameReader) WaitForFrame() (remainingBytes int, err error) {
 	if !r.hasHeader {
 		if _, err := io.ReadFull(r.Source, r.header[:]); err != nil {
 			return 0, convertEOF(err)
@@ -92,10 +93,10 @@ func (r *Reader) WaitForFrame() (remainingBytes int, err error) {
 }
 
 // IsWithinFrame reports whether the last Read has left bytes of its frame.
-func (r *Reader) IsWithinFrame() bool { return r.remainingBytes > 0 }
+func (r *FrameReader) IsWithinFrame() bool { return r.remainingBytes > 0 }
 
 // Read returns io.EOF once at the end of each call's frames, and never because Source has ended.
-func (r *Reader) Read(buffer []byte) (int, error) {
+func (r *FrameReader) Read(buffer []byte) (int, error) {
 	remainingBytes, err := r.WaitForFrame()
 	if err != nil {
 		return 0, err
