@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/mem"
 
@@ -149,7 +150,7 @@ func (d *routedDownload) forward(next hop) error {
 	if err := c.response.Reserve(c.ctx, forwardedDownloadBytes); err != nil {
 		return c.memory.convertShortage(err)
 	}
-	u, err := c.startUpstream(next, trafficDownloads, d.request)
+	u, err := d.startTransfer(next)
 	if err != nil {
 		return err
 	}
@@ -166,6 +167,29 @@ func (d *routedDownload) forward(next hop) error {
 		return nil
 	}
 	return err
+}
+
+// startTransfer repeats a call that the other node leaves unanswered while the link's pendingDownloads is full.
+// That node's memory.Pool serves a starved queue from both ends, so calls in its middle would block every later
+// download of the link. Two repetitions are the limit, because each restarts that node's timeout for a hung disk.
+func (d *routedDownload) startTransfer(next hop) (*upstream, error) {
+	u, err := d.call.startUpstream(next, trafficDownloads, d.request)
+	for timeout := stallTimeout / 2; err == nil && timeout <= stallTimeout; timeout *= 2 {
+		isCancelled, cancel := make(chan bool, 1), u.close
+		timer := time.AfterFunc(timeout, func() {
+			isFull := len(next.link.pendingDownloads) == cap(next.link.pendingDownloads)
+			if isFull {
+				cancel()
+			}
+			isCancelled <- isFull
+		})
+		_, _ = u.Header() // u.receive returns the failure.
+		if timer.Stop() || !<-isCancelled {
+			break
+		}
+		u, err = d.call.startUpstream(next, trafficDownloads, d.request)
+	}
+	return u, err
 }
 
 // sendEncoded passes a message of only data on without a copy.

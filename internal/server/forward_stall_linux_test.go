@@ -2,12 +2,15 @@ package server
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
@@ -95,6 +98,43 @@ func TestDownloadFromAHungLeaderContinuesOnAnEntryNodeThatNowLeads(t *testing.T)
 			receivedBytes += len(response.Data)
 		}
 	}
+}
+
+// The leader's queue has stalled HTTP downloads at both ends, and in its middle the gRPC downloads that fill the link's pendingDownloads.
+func TestStalledDownloadsDoNotBlockTheLaterOnesOfTheirLink(t *testing.T) {
+	t.Parallel()
+	const httpCountPerEnd, grpcCount = 150, 20
+	c := startBudgetCluster(t, "")
+	leader, entry := c.createGroup(c.leader, "g")
+	c.leader = entry // The helpers address c.leader.
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(t.Context(), api.RoutingKey, api.RoutingForward))
+	defer cancel()
+	c.send("POST", entry, "/v1/groups/g/records", newChunkedBody(generateBytes(1, 24<<20))).requireStatus(http.StatusOK)
+	stallHTTPDownloads := func() {
+		for range httpCountPerEnd {
+			_, err := fmt.Fprint(c.dialSocket(ctx), "GET /v1/groups/g/records/0 HTTP/1.1\r\nHost: localhost\r\n\r\n")
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Second / 2) // In another order of arrival, nothing blocks.
+	}
+	stallHTTPDownloads()
+	conn := c.dialWith()
+	for range grpcCount {
+		_, _ = startCall(ctx, conn, api.Log_ReadRecord_FullMethodName, &api.ReadRecordRequest{Group: "g"})
+	}
+	time.Sleep(time.Second / 2)
+	stallHTTPDownloads()
+
+	log := api.NewLogClient(c.dial(entry))
+	require.EventuallyWithT(t, func(check *assert.CollectT) {
+		stream, err := log.ReadRecord(ctx, &api.ReadRecordRequest{Group: "g"})
+		require.NoError(check, err)
+		_, err = stream.Recv()
+		require.NoError(check, err)
+	}, hangTimeout, pollInterval)
+	// The leader evicts about 45 downloads per stallTimeout. A blocked link answers only after about 260.
+	evictionCount := c.sumSeries(c.send("GET", leader, "/metrics", nil).requireStatus(http.StatusOK).body, "sidelog_evictions_total")
+	require.Less(t, evictionCount, 240.0)
 }
 
 func TestBlockedResponsePoolEvictsStalledCallsOfThePoolsThatShareItsReserve(t *testing.T) {
