@@ -56,47 +56,12 @@ func (l *leader) setJob(ctx context.Context, request *api.SetJobRequest) (*api.S
 	response := &api.SetJobResponse{Job: job.FindSetting(changed, request.JobId)}
 	waitCtx, cancel := context.WithTimeout(ctx, enforcementTimeout)
 	defer cancel()
-	err = l.waitUntil(waitCtx, func(c *control.Controller) (isEnforced bool) {
-		response.SilentNodes, isEnforced = l.listUnconfirmedNodes(c, changed.Version)
-		return isEnforced
-	})
+	response.SilentNodes, err = l.waitForEnforcement(waitCtx, changed.Version)
 	if err != nil && waitCtx.Err() != nil && ctx.Err() == nil {
 		return nil, api.Unknownf(api.Code_CODE_CONFLICT, "the settings of job %.140q are stored, but groups that these nodes may lead can still accept its records: %s; "+
 			"repeat the command once they are back and their disks sync, or once every group is available", request.JobId, strings.Join(response.SilentNodes, ", "))
 	}
 	return response, err
-}
-
-// listUnconfirmedNodes returns the members that have not confirmed version, and whether it is certain that they lead no group
-// without it. A later leader gets it with its votes, so those that have not synced it must be a minority of every group.
-func (l *leader) listUnconfirmedNodes(c *control.Controller, version uint64) (addresses []string, isEnforced bool) {
-	isEnforced = true
-	var unsavedIDs []uint64
-	for storeID, isLive := range c.ListLiveness() {
-		if !overview.IsMember(&api.NodeStatus{State: l.service.catalog.Stores[storeID].GetState()}) {
-			continue
-		}
-		if l.appliedSettings[storeID].savedJobVersion < version {
-			unsavedIDs = append(unsavedIDs, storeID)
-		}
-		if l.appliedSettings[storeID].jobVersion < version {
-			addresses = append(addresses, c.GetAddress(storeID))
-			isEnforced = isEnforced && !isLive && !c.IsLivenessUnknown(storeID)
-		}
-	}
-	if isEnforced && len(addresses) > 0 {
-		// A group without a known leader may have one among the nodes that cannot reach the meta leader.
-		status := c.GetStatus()
-		isEnforced = status.UnavailableGroupCount+status.UnknownGroupCount == 0
-	}
-	if isEnforced && c.FormsMajority(unsavedIDs) {
-		addresses, isEnforced = nil, false
-		for _, storeID := range unsavedIDs {
-			addresses = append(addresses, c.GetAddress(storeID))
-		}
-	}
-	slices.Sort(addresses)
-	return addresses, isEnforced
 }
 
 // exchangeJobSettings runs under the leader's lock.

@@ -48,9 +48,15 @@ At first a node that was down during a `cancel` accepted the job's records if it
 | A vote names the version, and the new leader fetches the settings | It must refuse all jobs meanwhile, and for good if the voter dies. |
 | The frame of a vote carries the settings if the request named an older version | Chosen. They arrive with the vote or not at all. It costs other frames nothing, and an election's frames about 8 bytes. |
 
-One window remains in theory: a node that cannot reach the meta leader wins an election just before its voter gets the settings, and the former leader
-has not yet reported that it lost both followers. Eight runs with that partition, 0.5 to 1.3 s before the command, did not produce it; a node
-that is cut off from the meta leader drains, which probably let the other follower win. Reporting every follower's term would close it, at three times the reports of an election.
+That left one window: a node that cannot reach the meta leader wins an election just before its voter gets the settings, and the former leader
+has not yet reported that it lost both followers. Eight runs with that partition did not produce it, so its test scripts the nodes' answers.
+
+| Option | Verdict |
+|---|---|
+| Followers refuse appends from a leader with older settings | That leader has already accepted the records, and commits them once it has the settings. |
+| Each known leader confirms its leadership with a quorum | Wrong for five voters: a second unconfirmed node can answer it, and then complete the other election. |
+| Every follower reports its term | Three times the reports in every election, for a rare command. |
+| If a node has not confirmed, the command lists the live nodes' replicas whose leader is not a confirmed node | Chosen. Each must be at or below a term whose reported leader has confirmed. A healthy cluster pays nothing, and no frame changes. |
 
 No lease fences a node that cannot reach the meta leader, because imports must continue without the meta group. So the command cannot always
 succeed, and says when it has not.

@@ -29,3 +29,10 @@ func (c *Controller) FormsMajority(storeIDs []uint64) bool {
 	}
 	return false
 }
+
+// IsTermSettled reports whether no store outside leaderIDs can commit entries with the help of replica's votes so far:
+// one of leaderIDs has reported itself as the leader of replica's term or a later one, or the group takes no records.
+func (c *Controller) IsTermSettled(replica *pb.ReplicaSummary, leaderIDs []uint64) bool {
+	g := c.groups[replica.Group.GetGroupId()]
+	return g == nil || g.id == catalog.MetaGroupID || replica.Deleted || replica.Term <= g.observed.term && slices.Contains(leaderIDs, g.observed.leader)
+}

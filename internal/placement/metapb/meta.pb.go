@@ -2581,10 +2581,12 @@ type ListReplicasRequest struct {
 	// If nonzero, permits omitting all other groups.
 	GroupId uint64 `protobuf:"varint,4,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	// If last_group_id is nonzero, permits omitting the groups outside this inclusive range.
-	FirstGroupId  uint64 `protobuf:"varint,60,opt,name=first_group_id,json=firstGroupId,proto3" json:"first_group_id,omitempty"`
-	LastGroupId   uint64 `protobuf:"varint,61,opt,name=last_group_id,json=lastGroupId,proto3" json:"last_group_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstGroupId uint64 `protobuf:"varint,60,opt,name=first_group_id,json=firstGroupId,proto3" json:"first_group_id,omitempty"`
+	LastGroupId  uint64 `protobuf:"varint,61,opt,name=last_group_id,json=lastGroupId,proto3" json:"last_group_id,omitempty"`
+	// Omits the replicas whose current leader is on one of these stores. Requires cluster version 5.
+	OmittedLeaderIds []uint64 `protobuf:"fixed64,45,rep,packed,name=omitted_leader_ids,json=omittedLeaderIds,proto3" json:"omitted_leader_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListReplicasRequest) Reset() {
@@ -2657,6 +2659,13 @@ func (x *ListReplicasRequest) GetLastGroupId() uint64 {
 		return x.LastGroupId
 	}
 	return 0
+}
+
+func (x *ListReplicasRequest) GetOmittedLeaderIds() []uint64 {
+	if x != nil {
+		return x.OmittedLeaderIds
+	}
+	return nil
 }
 
 type SurveyRequest struct {
@@ -4146,14 +4155,15 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x15ResolveLocallyRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\tR\x06groups\"\xf4\x01\n" +
+	"\x06groups\x18\x02 \x03(\tR\x06groups\"\xa2\x02\n" +
 	"\x13ListReplicasRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12%\n" +
 	"\x0eomit_followers\x18\x03 \x01(\bR\romitFollowers\x12\x19\n" +
 	"\bgroup_id\x18\x04 \x01(\x04R\agroupId\x12$\n" +
 	"\x0efirst_group_id\x18< \x01(\x04R\ffirstGroupId\x12\"\n" +
-	"\rlast_group_id\x18= \x01(\x04R\vlastGroupId\"\x82\x01\n" +
+	"\rlast_group_id\x18= \x01(\x04R\vlastGroupId\x12,\n" +
+	"\x12omitted_leader_ids\x18- \x03(\x06R\x10omittedLeaderIds\"\x82\x01\n" +
 	"\rSurveyRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12\x1b\n" +

@@ -950,6 +950,11 @@ func (m *ListReplicasRequest) CloneVT() *ListReplicasRequest {
 	r.GroupId = m.GroupId
 	r.FirstGroupId = m.FirstGroupId
 	r.LastGroupId = m.LastGroupId
+	if rhs := m.OmittedLeaderIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OmittedLeaderIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2942,6 +2947,15 @@ func (this *ListReplicasRequest) EqualVT(that *ListReplicasRequest) bool {
 	}
 	if this.GroupId != that.GroupId {
 		return false
+	}
+	if len(this.OmittedLeaderIds) != len(that.OmittedLeaderIds) {
+		return false
+	}
+	for i, vx := range this.OmittedLeaderIds {
+		vy := that.OmittedLeaderIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.FirstGroupId != that.FirstGroupId {
 		return false
@@ -6253,6 +6267,17 @@ func (m *ListReplicasRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if len(m.OmittedLeaderIds) > 0 {
+		for iNdEx := len(m.OmittedLeaderIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OmittedLeaderIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OmittedLeaderIds)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.GroupId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupId))
 		i--
@@ -8609,6 +8634,9 @@ func (m *ListReplicasRequest) SizeVT() (n int) {
 	}
 	if m.GroupId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupId))
+	}
+	if len(m.OmittedLeaderIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OmittedLeaderIds)*8)) + len(m.OmittedLeaderIds)*8
 	}
 	if m.FirstGroupId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstGroupId))
@@ -16112,6 +16140,58 @@ func (m *ListReplicasRequest) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 45:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OmittedLeaderIds = append(m.OmittedLeaderIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OmittedLeaderIds) == 0 {
+					m.OmittedLeaderIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OmittedLeaderIds = append(m.OmittedLeaderIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmittedLeaderIds", wireType)
 			}
 		case 60:
 			if wireType != 0 {
