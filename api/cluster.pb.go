@@ -1725,10 +1725,13 @@ type NodeStatus struct {
 	KeyBytes *uint64 `protobuf:"varint,100,opt,name=key_bytes,json=keyBytes,proto3,oneof" json:"key_bytes,omitempty"`
 	// Times that retention or a forced truncation has dropped records which a cursor had not read, since the process started.
 	CursorPassCount uint64 `protobuf:"varint,101,opt,name=cursor_pass_count,json=cursorPassCount,proto3" json:"cursor_pass_count,omitempty"`
-	// Replicas that have not voted for seconds, because the data directory may be an old copy or disk image.
+	// Replicas that have not voted for seconds since the node's start, because of unconfirmed_cause.
 	UnconfirmedReplicaCount uint64 `protobuf:"varint,120,opt,name=unconfirmed_replica_count,json=unconfirmedReplicaCount,proto3" json:"unconfirmed_replica_count,omitempty"`
-	// The nodes whose logs those replicas wait for.
+	// The nodes that those replicas wait for.
 	AwaitedAddresses []string `protobuf:"bytes,121,rep,name=awaited_addresses,json=awaitedAddresses,proto3" json:"awaited_addresses,omitempty"`
+	// "clean-stop": the node must reach two witnesses of its last stop. "reboot": its disk cannot be
+	// told from an old image. "lost-writes": it has evidence of lost writes. Empty without such replicas.
+	UnconfirmedCause string `protobuf:"bytes,132,opt,name=unconfirmed_cause,json=unconfirmedCause,proto3" json:"unconfirmed_cause,omitempty"`
 	// The failure domain below the zone: --host, or in a ClusterStatus else the host part of address.
 	Host string `protobuf:"bytes,130,opt,name=host,proto3" json:"host,omitempty"`
 	// In a ClusterStatus: when the node's reservation ends by the meta leader's clock, or 0 if it has none.
@@ -2089,6 +2092,13 @@ func (x *NodeStatus) GetAwaitedAddresses() []string {
 	return nil
 }
 
+func (x *NodeStatus) GetUnconfirmedCause() string {
+	if x != nil {
+		return x.UnconfirmedCause
+	}
+	return ""
+}
+
 func (x *NodeStatus) GetHost() string {
 	if x != nil {
 		return x.Host
@@ -2327,9 +2337,11 @@ type OmitLostNodeResponse struct {
 	// The store that replicas were waiting for. Absent if there was none.
 	Node *NodeStatus `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Another store answers at the address, so the catalog marks the former one as lost by itself.
-	IsReplaced    bool `protobuf:"varint,2,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReplaced bool `protobuf:"varint,2,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	// The nodes that keep waiting for the store, because they have evidence of lost writes.
+	WaitingAddresses []string `protobuf:"bytes,3,rep,name=waiting_addresses,json=waitingAddresses,proto3" json:"waiting_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OmitLostNodeResponse) Reset() {
@@ -2374,6 +2386,13 @@ func (x *OmitLostNodeResponse) GetIsReplaced() bool {
 		return x.IsReplaced
 	}
 	return false
+}
+
+func (x *OmitLostNodeResponse) GetWaitingAddresses() []string {
+	if x != nil {
+		return x.WaitingAddresses
+	}
+	return nil
 }
 
 type CheckSafeToStopRequest struct {
@@ -3357,7 +3376,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"errorCount\x12,\n" +
 	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
 	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xf3\x0e\n" +
+	"\x14GetNodeStatusRequest\"\xa1\x0f\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -3411,7 +3430,8 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\tkey_bytes\x18d \x01(\x04H\x00R\bkeyBytes\x88\x01\x01\x12*\n" +
 	"\x11cursor_pass_count\x18e \x01(\x04R\x0fcursorPassCount\x12:\n" +
 	"\x19unconfirmed_replica_count\x18x \x01(\x04R\x17unconfirmedReplicaCount\x12+\n" +
-	"\x11awaited_addresses\x18y \x03(\tR\x10awaitedAddresses\x12\x13\n" +
+	"\x11awaited_addresses\x18y \x03(\tR\x10awaitedAddresses\x12,\n" +
+	"\x11unconfirmed_cause\x18\x84\x01 \x01(\tR\x10unconfirmedCause\x12\x13\n" +
 	"\x04host\x18\x82\x01 \x01(\tR\x04host\x12@\n" +
 	"\x1cmaintenance_deadline_unix_ms\x18\x83\x01 \x01(\x03R\x19maintenanceDeadlineUnixMsB\f\n" +
 	"\n" +
@@ -3429,11 +3449,12 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x16SetMaintenanceResponse\x12,\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x16.sidelog.v1.NodeStatusR\x05nodes\"/\n" +
 	"\x13OmitLostNodeRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"c\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\x90\x01\n" +
 	"\x14OmitLostNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.sidelog.v1.NodeStatusR\x04node\x12\x1f\n" +
 	"\vis_replaced\x18\x02 \x01(\bR\n" +
-	"isReplaced\"2\n" +
+	"isReplaced\x12+\n" +
+	"\x11waiting_addresses\x18\x03 \x03(\tR\x10waitingAddresses\"2\n" +
 	"\x16CheckSafeToStopRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"E\n" +
 	"\x17CheckSafeToStopResponse\x12\x12\n" +

@@ -592,6 +592,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.MemoryFull = m.MemoryFull
 	r.CursorPassCount = m.CursorPassCount
 	r.UnconfirmedReplicaCount = m.UnconfirmedReplicaCount
+	r.UnconfirmedCause = m.UnconfirmedCause
 	r.Host = m.Host
 	r.MaintenanceDeadlineUnixMs = m.MaintenanceDeadlineUnixMs
 	if rhs := m.KeyBytes; rhs != nil {
@@ -704,6 +705,11 @@ func (m *OmitLostNodeResponse) CloneVT() *OmitLostNodeResponse {
 	r := new(OmitLostNodeResponse)
 	r.Node = m.Node.CloneVT()
 	r.IsReplaced = m.IsReplaced
+	if rhs := m.WaitingAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WaitingAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1896,6 +1902,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if this.MaintenanceDeadlineUnixMs != that.MaintenanceDeadlineUnixMs {
 		return false
 	}
+	if this.UnconfirmedCause != that.UnconfirmedCause {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2028,6 +2037,15 @@ func (this *OmitLostNodeResponse) EqualVT(that *OmitLostNodeResponse) bool {
 	}
 	if this.IsReplaced != that.IsReplaced {
 		return false
+	}
+	if len(this.WaitingAddresses) != len(that.WaitingAddresses) {
+		return false
+	}
+	for i, vx := range this.WaitingAddresses {
+		vy := that.WaitingAddresses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3907,6 +3925,15 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnconfirmedCause) > 0 {
+		i -= len(m.UnconfirmedCause)
+		copy(dAtA[i:], m.UnconfirmedCause)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnconfirmedCause)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.MaintenanceDeadlineUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaintenanceDeadlineUnixMs))
 		i--
@@ -4487,6 +4514,15 @@ func (m *OmitLostNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.WaitingAddresses) > 0 {
+		for iNdEx := len(m.WaitingAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WaitingAddresses[iNdEx])
+			copy(dAtA[i:], m.WaitingAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WaitingAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if m.IsReplaced {
 		i--
@@ -5955,6 +5991,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.MaintenanceDeadlineUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaintenanceDeadlineUnixMs))
 	}
+	l = len(m.UnconfirmedCause)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6048,6 +6088,12 @@ func (m *OmitLostNodeResponse) SizeVT() (n int) {
 	}
 	if m.IsReplaced {
 		n += 2
+	}
+	if len(m.WaitingAddresses) > 0 {
+		for _, s := range m.WaitingAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10892,6 +10938,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 132:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnconfirmedCause = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11455,6 +11533,38 @@ func (m *OmitLostNodeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReplaced = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WaitingAddresses = append(m.WaitingAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"strings"
 	"slices"
 	"strconv"
 
@@ -154,6 +155,10 @@ func newNodeMarkLostCommand(options *globalOptions) *cobra.Command {
 				response, err := s.client.OmitLostNode(ctx, address)
 				if err != nil && api.GetCode(err) != api.Code_CODE_UPGRADE_REQUIRED {
 					return err
+				}
+				if waiting := response.GetWaitingAddresses(); len(waiting) > 0 {
+					description, nextStep := api.ExplainUnconfirmedCause(api.UnconfirmedAfterLostWrites, address)
+					fmt.Fprintf(s.command.ErrOrStderr(), "%s %s. %s\n", strings.Join(waiting, ", "), description, nextStep)
 				}
 				omissions[address] = response
 				s.watchdog.reportProgress()

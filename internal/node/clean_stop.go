@@ -24,10 +24,15 @@ func (m *confirmationMonitor) getStopProof() replica.StopProof {
 	return m.cleanStop
 }
 
-// chooseWitnesses returns nil unless Drain has announced a stop that should leave a record. A record that is not revoked must
+// SetMaintenance tells the node whether a maintenance has reserved it.
+func (n *Node) SetMaintenance(isReserved bool) { n.confirmation.isUnderMaintenance.Store(isReserved) }
+
+// chooseWitnesses returns nil unless Drain has announced a stop that should leave a record. A record makes a plain restart depend on
+// two witnesses, so a node without a zone leaves one only under maintenance. A record that is not revoked must
 // stay, because the next one may have other witnesses. It must run while the peers are connected.
 func (n *Node) chooseWitnesses() []identity.Witness {
-	if n.transport == nil || !n.isStopping.Load() || n.GetClusterVersion() < pb.ClusterVersion5 || !n.directory.NeedsCleanStop() ||
+	isExpected := n.isStopping.Load() && (n.config.Zone != "" || n.confirmation.isUnderMaintenance.Load())
+	if n.transport == nil || !isExpected || n.GetClusterVersion() < pb.ClusterVersion5 || !n.directory.NeedsCleanStop() ||
 		n.confirmation.cleanStop.AwaitsRevocation() || n.files.GetSpaceLevel() >= disk.SpaceExhausted {
 		return nil
 	}

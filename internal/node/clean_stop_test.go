@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/pb"
 )
 
@@ -42,8 +43,13 @@ func runStopCluster(t *testing.T, version uint32, test func(*testing.T, stopClus
 	})
 }
 
-// stopCleanly is a stop on SIGTERM. It returns an image of the stopped disk.
+// stopCleanly is a stop on SIGTERM under maintenance. It returns an image of the stopped disk.
 func (n *testNode) stopCleanly() vfs.FS {
+	n.SetMaintenance(true)
+	return n.drainAndStop()
+}
+
+func (n *testNode) drainAndStop() vfs.FS {
 	ctx, cancel := context.WithTimeout(n.cluster.t.Context(), time.Second)
 	defer cancel()
 	_ = n.Drain(ctx) // A group without a quorum keeps its leader.
@@ -110,6 +116,40 @@ func TestRestartBesideTwoDeadWitnessesNeedsOnlyAMajority(t *testing.T) {
 		c.lagging.stop()
 		c.subject.start()
 		c.requireAvailable()
+	})
+}
+
+func TestPlainRestartWithoutAZoneNeedsOnlyAMajority(t *testing.T) {
+	runStopCluster(t, pb.ClusterVersion5, func(_ *testing.T, c stopCluster) {
+		c.subject.drainAndStop()
+		for _, n := range append([]*testNode{c.lagging}, c.witnesses...) {
+			n.stop()
+		}
+		c.subject.start()
+		c.requireAvailable()
+	})
+}
+
+func TestNodeWithAZoneLeavesProofWithoutMaintenance(t *testing.T) {
+	runStopCluster(t, pb.ClusterVersion5, func(_ *testing.T, c stopCluster) {
+		c.subject.drainAndStop()
+		c.holder.stopOnCrashImage()
+		c.subject.startAfterReboot()
+		c.requireAvailable()
+	}, "a", "b", "c", "d", "e")
+}
+
+// The second node has a majority of g with the first, which awaits a second witness.
+func TestColdStartAfterACleanStopCompletesOneNodeAtATime(t *testing.T) {
+	runStopCluster(t, pb.ClusterVersion5, func(_ *testing.T, c stopCluster) {
+		c.subject.stopCleanly()
+		for _, n := range c.listOthers(c.subject) {
+			n.stop()
+		}
+		for _, n := range append([]*testNode{c.subject}, c.listOthers(c.subject)...) {
+			n.start()
+			n.waitUntilCaughtUp(6 * time.Second)
+		}
 	})
 }
 
@@ -202,6 +242,7 @@ func TestStartAfterACleanStopWaitsUntilTwoWitnessesKnowOfIt(t *testing.T) {
 				c.subject.start()
 				c.g.requireNoLeader(c.holder, c.subject)
 				require.Equal(t, []string{"node1", "node3", "node4"}, c.subject.GetStatus().AwaitedAddresses)
+				require.Equal(t, api.UnconfirmedAfterCleanStop, c.subject.GetStatus().UnconfirmedCause)
 				endWait(c)
 				c.g.appendRecords([]byte("second"))
 

@@ -90,6 +90,7 @@ func TestOldImageDoesNotVoteWithoutAStampDirectory(t *testing.T) {
 		g.requireNoLeader(lagging, rolledBack)
 		status := rolledBack.GetStatus()
 		require.EqualValues(t, 1, status.UnconfirmedReplicaCount)
+		require.Equal(t, api.UnconfirmedAfterReboot, status.UnconfirmedCause)
 		require.Equal(t, []string{holder.options.Address}, status.AwaitedAddresses)
 		_, err := g.getStatus(rolledBack, api.Consistency_CONSISTENCY_FOLLOWER)
 		require.ErrorContains(t, err, "waits for [node0]")

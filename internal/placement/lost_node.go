@@ -35,17 +35,23 @@ func (s *Service) OmitLostNode(ctx context.Context, request *api.OmitLostNodeReq
 	maps.DeleteFunc(addresses, func(storeID uint64, _ string) bool { return checks[storeID] == nil })
 	var awaitedIDs []uint64
 	var reachingAddress string
-	for storeID, check := range checks {
+	response := &api.OmitLostNodeResponse{}
+	for _, storeID := range slices.Sorted(maps.Keys(checks)) {
+		check := checks[storeID]
+		if check.UnconfirmedCause == api.UnconfirmedAfterLostWrites {
+			response.WaitingAddresses = append(response.WaitingAddresses, addresses[storeID])
+		}
 		awaitedIDs = append(awaitedIDs, check.AwaitedStoreIds...)
 		for _, reachableID := range check.ReachableStoreIds {
 			storeIDs, reachingAddress = slices.DeleteFunc(storeIDs, func(other uint64) bool { return other == reachableID }), addresses[storeID]
 		}
 	}
-	response := &api.OmitLostNodeResponse{}
+	// The meta leader decides about a live store that no replica awaits.
+	isRefused := len(awaitedIDs) > 0 || (len(storeIDs) == 0 && reachingAddress != "" && s.locator.getOutage() > 0)
 	if index := slices.IndexFunc(storeIDs, func(storeID uint64) bool { return slices.Contains(awaitedIDs, storeID) }); index >= 0 {
 		response.Node = &api.NodeStatus{StoreId: storeIDs[index], Address: request.Address, State: api.NodeState_NODE_STATE_LOST}
 		response.IsReplaced = reachingAddress != ""
-	} else if len(awaitedIDs) > 0 {
+	} else if isRefused {
 		return nil, api.Refusedf(api.Code_CODE_CONFLICT, "cannot mark node %s as lost: it is live, and node %s reaches it; reconnect it, or stop it for good", request.Address, reachingAddress)
 	}
 	_, failures := callNodes(false)
@@ -68,9 +74,10 @@ func (p *peerServer) OmitLostStores(ctx context.Context, request *metapb.OmitLos
 	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
 	defer cancel()
 	isReachable := mapConcurrently(request.StoreIds, storeConcurrency, func(storeID uint64) bool { return s.countReachableStores(ctx, []uint64{storeID}) > 0 })
+	awaitedIDs, cause := s.node.DescribeWait()
 	for index, storeID := range request.StoreIds {
-		if s.node.IsStoreAwaited(storeID) {
-			response.AwaitedStoreIds = append(response.AwaitedStoreIds, storeID)
+		if slices.Contains(awaitedIDs, storeID) {
+			response.AwaitedStoreIds, response.UnconfirmedCause = append(response.AwaitedStoreIds, storeID), cause
 		}
 		if isReachable[index] {
 			response.ReachableStoreIds = append(response.ReachableStoreIds, storeID)

@@ -35,7 +35,8 @@ type Node interface {
 	RecordUnusedGroupIDs(firstID, endID uint64)
 	OmitLostStores(ctx context.Context, storeIDs []uint64) error
 	OmitWitnesses(storeIDs []uint64)
-	IsStoreAwaited(storeID uint64) bool
+	DescribeWait() (awaitedIDs []uint64, cause string)
+	SetMaintenance(isReserved bool)
 	SetAddresses(addresses map[uint64]string) error
 	ListAddresses() map[uint64]string
 	IsPeerLive(storeID uint64) bool

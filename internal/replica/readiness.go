@@ -110,7 +110,8 @@ func (p *PendingReplicas) findCause(r *replica) string {
 			return fmt.Sprintf("gets no messages, because node %s cannot connect to this one", s.Host.GetAddress(m.storeID))
 		}
 	}
-	if s.tickCount >= p.progressTick+unavailableGroupTicks {
+	// Another voter may wait for the one that is down.
+	if s.tickCount >= p.progressTick+unavailableGroupTicks || (hasDownVoter && s.tickCount >= p.progressTick+connectionTicks) {
 		return ""
 	}
 	return "waits for the other voters"

@@ -36,6 +36,23 @@ Nothing is sent at the stop, and witnesses keep nothing new. The only new wire f
 The last case of rule 4 came from a test: the only survivor of five, which had stopped cleanly, could not run `recover group` beside four empty nodes. It assumes that a
 process which has lost its address to another store does not regain it without a restart. If two running nodes swap an address and back, and the store is restored meanwhile, that fails.
 
+## Which stops leave a record
+
+At first every stop on SIGTERM did. An independent reproduction then failed: of five nodes without zones three were down, and a fourth was restarted without a reboot.
+It waited for a second witness, so a group with a running majority had no leader. The release had no such wait.
+
+| Option | Result |
+|---|---|
+| Every stop | A plain restart depends on two witnesses in every cluster of five, whose operator has asked for nothing. |
+| Only under maintenance | No plain restart ever waits, but a zone that is rebooted by `systemctl` loses the proof, and a node's death then needs an operator. |
+| Only if the machine is shutting down | A process cannot tell that in a container, and a drained pod looks like a restart. |
+| Skip the revocation if the mount and the boot are unchanged | That is history 2 above. The model finds it as `restartRevokesAtOne`. |
+| **Chosen:** with `--zone`, or under maintenance | Both are statements of the operator about reboots. With zones, a restart waits only if at most one of at least four peers outside the zone is reachable, which takes more than the loss of a zone. Without them, only the start that follows a reserved stop can wait. |
+
+The model needs no new rule: a stop without a record is its step "crash", which it takes in every state, so it already mixes both kinds of stop. It was run again with the counts below.
+
+A cold start that is gated on `/readyz` took 15 s for a node whose other voter awaited a witness. A replica without a leader now counts for only 5 s if one of its voters is down.
+
 ## Model
 
 `internal/testing/models/clean_stop_test.go` visits every state of one store and up to five peers. The store crashes or stops at any step, every content that its disk has
@@ -64,7 +81,6 @@ gets the records, and is cut off before the last restore, 100 seeds find the mut
 | Option | Why not |
 |---|---|
 | Tokens that three witnesses hold in memory, with majorities (the first model, 2.25 million states) | A plain restart needed two of three particular nodes, and a rebooted node could not join a leader while a voter was down. It also needed a deposit, a query and seven rules. The handshake already is a token that can be used once. |
-| Proof only for a stop under maintenance | A reboot by `systemctl` or a power button would get none, and the price is the same whenever the proof exists. |
 | Witnesses in the store's own zone | They reboot with it. Proving each other is circular: a zone can be restored from snapshots as a whole. |
 | Only the peers that run at the stop as witnesses | After five nodes stop in turn, the second would need two of the last three. A cold start of the first three would hang. |
 | An entry that names the start, instead of rule 5 | It would let a rebooted voter of 3 join across a cut link to the other follower, which is all that rule 5 takes away. But followers would store positions that the store has not checked, and overwrite evidence. |

@@ -106,6 +106,33 @@ func TestNodeThatRebootsAfterMarkLostLearnsOfItFromTheCatalog(t *testing.T) {
 	require.Equal(t, "first\nsecond\n", sh.Run("read", "events", "--from", "0"))
 }
 
+func TestMarkLostRefusesALiveNodeWithoutTheMetaGroup(t *testing.T) {
+	devtest.RunInParallel(t)
+	sh, cluster := clitest.StartCluster(t, devcluster.Config{})
+	waitForMaxClusterVersion(sh)
+	devtest.KillNodes(t, cluster.Nodes[1:]...)
+	clitest.WaitUntil(t, "the command is refused", func() bool {
+		_, stderr, _ := sh.TryRun("node", "mark-lost", cluster.Nodes[0].Advertise, "--timeout", "5s")
+		return strings.Contains(stderr, "it is live, and node")
+	})
+}
+
+func TestMarkLostNamesTheNodesThatKeepWaiting(t *testing.T) {
+	devtest.RunInParallel(t)
+	sh, cluster := clitest.StartCluster(t, devcluster.Config{})
+	waitForMaxClusterVersion(sh)
+	devtest.KillNodes(t, cluster.Nodes...)
+	restored := cluster.Nodes[0]
+	require.NoError(t, restored.SaveCopy())
+	require.NoError(t, restored.RestoreCopy(devcluster.RestoreByRename))
+	require.NoError(t, restored.StartProcess())
+	clitest.WaitUntil(t, "the node waits", func() bool { return logContains(restored, "does not end this wait") })
+	clitest.WaitUntil(t, "the command names the node", func() bool {
+		_, stderr, _ := sh.TryRun("node", "mark-lost", cluster.Nodes[2].Advertise, "--timeout", "5s")
+		return strings.Contains(stderr, restored.Advertise+" started from files that may lack acknowledged writes")
+	})
+}
+
 // The proxies pass probes, but no Raft connection, so the rebooted nodes wait for a node that runs.
 func TestMarkLostRefusesAnAwaitedNodeThatAnswers(t *testing.T) {
 	devtest.RunInParallel(t)

@@ -10,6 +10,13 @@ import (
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
+// stopUnderMaintenance makes a node without a zone record its stop. sh must use another node.
+func stopUnderMaintenance(t *testing.T, sh clitest.Shell, node *devcluster.Node) {
+	sh.Run("maintenance", "begin", node.Advertise, "--ttl", "1h", "--wait")
+	stopUntilRecorded(t, node)
+	sh.Run("maintenance", "end", node.Advertise)
+}
+
 // The survivor's witnesses never answer again, and new stores have their addresses.
 func TestOnlySurvivorOfACleanStopRecoversTheCluster(t *testing.T) {
 	devtest.RunInParallel(t)
@@ -18,7 +25,7 @@ func TestOnlySurvivorOfACleanStopRecoversTheCluster(t *testing.T) {
 	sh.WithInput("first").Run("append", "events")
 	survivor := cluster.Nodes[0]
 	sh.Run("node", "safe-to-stop", cluster.Nodes[1].Advertise, "--wait")
-	stopUntilRecorded(t, survivor)
+	stopUnderMaintenance(t, sh.Via(cluster.Nodes[1]), survivor)
 	clitest.ReplaceWithEmptyNodes(t, cluster.Nodes[1:]...)
 	devtest.StartNodes(t, survivor)
 	sh.Run("recover", "meta", "--accept-data-loss")
@@ -31,8 +38,8 @@ func TestNodeVotesAfterItsWitnessesWereDecommissioned(t *testing.T) {
 	devtest.RunInParallel(t)
 	sh, cluster := clitest.StartFiveNodesWith(t, devcluster.Config{ExtraArgs: []string{"--dead-after", "4s"}})
 	stopped, remaining := cluster.Nodes[0], cluster.Nodes[1]
-	stopUntilRecorded(t, stopped)
 	sh = sh.Via(remaining)
+	stopUnderMaintenance(t, sh, stopped)
 	for range 4 {
 		sh.AddNode(cluster)
 	}

@@ -64,7 +64,7 @@ func (c *Controller) Report(request *metapb.ReportRequest, now time.Time) *metap
 	if s.isDraining() {
 		response.State = api.NodeState_NODE_STATE_DRAINING
 	}
-	response.MayLackReplicas = s.lacksReplicas || !s.isComplete
+	response.MayLackReplicas, response.IsUnderMaintenance = s.lacksReplicas || !s.isComplete, s.isUnderMaintenance()
 	s.hasFormerStores, s.unscannedGroupIDs = len(request.FormerStoreIds) > 0, nil
 	for _, formerID := range request.FormerStoreIds {
 		response.UnreadGroupIds = append(response.UnreadGroupIds, c.listGroupsOfUnreadStore(formerID, s, request.FormerGroupPresence)...)

@@ -841,8 +841,10 @@ type OmitLostStoresResponse struct {
 	// The request's stores that the node's replicas wait for, and those that answer its probe.
 	AwaitedStoreIds   []uint64 `protobuf:"fixed64,1,rep,packed,name=awaited_store_ids,json=awaitedStoreIds,proto3" json:"awaited_store_ids,omitempty"`
 	ReachableStoreIds []uint64 `protobuf:"fixed64,2,rep,packed,name=reachable_store_ids,json=reachableStoreIds,proto3" json:"reachable_store_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in NodeStatus.
+	UnconfirmedCause string `protobuf:"bytes,3,opt,name=unconfirmed_cause,json=unconfirmedCause,proto3" json:"unconfirmed_cause,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OmitLostStoresResponse) Reset() {
@@ -887,6 +889,13 @@ func (x *OmitLostStoresResponse) GetReachableStoreIds() []uint64 {
 		return x.ReachableStoreIds
 	}
 	return nil
+}
+
+func (x *OmitLostStoresResponse) GetUnconfirmedCause() string {
+	if x != nil {
+		return x.UnconfirmedCause
+	}
+	return ""
 }
 
 type ProbeRequest struct {
@@ -1506,7 +1515,8 @@ type ReportResponse struct {
 	// The stores at the request's awaited addresses that an operator has declared lost.
 	LostStoreIds []uint64 `protobuf:"fixed64,50,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
 	// Those that are decommissioned, and have stopped reporting.
-	DepartedStoreIds []uint64 `protobuf:"fixed64,51,rep,packed,name=departed_store_ids,json=departedStoreIds,proto3" json:"departed_store_ids,omitempty"`
+	DepartedStoreIds   []uint64 `protobuf:"fixed64,51,rep,packed,name=departed_store_ids,json=departedStoreIds,proto3" json:"departed_store_ids,omitempty"`
+	IsUnderMaintenance bool     `protobuf:"varint,52,opt,name=is_under_maintenance,json=isUnderMaintenance,proto3" json:"is_under_maintenance,omitempty"`
 	// Absent if the request has its version.
 	JobSettings   *pb.JobSettings `protobuf:"bytes,45,opt,name=job_settings,json=jobSettings,proto3" json:"job_settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1674,6 +1684,13 @@ func (x *ReportResponse) GetDepartedStoreIds() []uint64 {
 		return x.DepartedStoreIds
 	}
 	return nil
+}
+
+func (x *ReportResponse) GetIsUnderMaintenance() bool {
+	if x != nil {
+		return x.IsUnderMaintenance
+	}
+	return false
 }
 
 func (x *ReportResponse) GetJobSettings() *pb.JobSettings {
@@ -3959,10 +3976,11 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x15OmitLostStoresRequest\x129\n" +
 	"\trecipient\x18\x01 \x01(\v2\x1b.sidelog.internal.RecipientR\trecipient\x12\x1b\n" +
 	"\tstore_ids\x18\x02 \x03(\x06R\bstoreIds\x12\x19\n" +
-	"\bis_check\x18\x03 \x01(\bR\aisCheck\"t\n" +
+	"\bis_check\x18\x03 \x01(\bR\aisCheck\"\xa1\x01\n" +
 	"\x16OmitLostStoresResponse\x12*\n" +
 	"\x11awaited_store_ids\x18\x01 \x03(\x06R\x0fawaitedStoreIds\x12.\n" +
-	"\x13reachable_store_ids\x18\x02 \x03(\x06R\x11reachableStoreIds\"\x9e\x02\n" +
+	"\x13reachable_store_ids\x18\x02 \x03(\x06R\x11reachableStoreIds\x12+\n" +
+	"\x11unconfirmed_cause\x18\x03 \x01(\tR\x10unconfirmedCause\"\x9e\x02\n" +
 	"\fProbeRequest\x12/\n" +
 	"\x14reserve_for_store_id\x18\x01 \x01(\x06R\x11reserveForStoreId\x12\x1d\n" +
 	"\n" +
@@ -4034,7 +4052,7 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"J\n" +
 	"\aDiscard\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12$\n" +
-	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xa2\b\n" +
+	"\x0ekeep_group_ids\x18\x02 \x03(\x04R\fkeepGroupIds\"\xd4\b\n" +
 	"\x0eReportResponse\x12'\n" +
 	"\x0fsession_expired\x18\x01 \x01(\bR\x0esessionExpired\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12+\n" +
@@ -4055,7 +4073,8 @@ const file_internal_placement_metapb_meta_proto_rawDesc = "" +
 	"\x10unread_group_ids\x18( \x03(\x04R\x0eunreadGroupIds\x12*\n" +
 	"\x11may_lack_replicas\x18) \x01(\bR\x0fmayLackReplicas\x12$\n" +
 	"\x0elost_store_ids\x182 \x03(\x06R\flostStoreIds\x12,\n" +
-	"\x12departed_store_ids\x183 \x03(\x06R\x10departedStoreIds\x12@\n" +
+	"\x12departed_store_ids\x183 \x03(\x06R\x10departedStoreIds\x120\n" +
+	"\x14is_under_maintenance\x184 \x01(\bR\x12isUnderMaintenance\x12@\n" +
 	"\fjob_settings\x18- \x01(\v2\x1d.sidelog.internal.JobSettingsR\vjobSettings\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +

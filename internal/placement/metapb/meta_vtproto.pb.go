@@ -288,6 +288,7 @@ func (m *OmitLostStoresResponse) CloneVT() *OmitLostStoresResponse {
 		return (*OmitLostStoresResponse)(nil)
 	}
 	r := new(OmitLostStoresResponse)
+	r.UnconfirmedCause = m.UnconfirmedCause
 	if rhs := m.AwaitedStoreIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -533,6 +534,7 @@ func (m *ReportResponse) CloneVT() *ReportResponse {
 	r.IsConfirmed = m.IsConfirmed
 	r.NextGroupId = m.NextGroupId
 	r.MayLackReplicas = m.MayLackReplicas
+	r.IsUnderMaintenance = m.IsUnderMaintenance
 	r.JobSettings = m.JobSettings.CloneVT()
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make(map[uint64]string, len(rhs))
@@ -1908,6 +1910,9 @@ func (this *OmitLostStoresResponse) EqualVT(that *OmitLostStoresResponse) bool {
 			return false
 		}
 	}
+	if this.UnconfirmedCause != that.UnconfirmedCause {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2404,6 +2409,9 @@ func (this *ReportResponse) EqualVT(that *ReportResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsUnderMaintenance != that.IsUnderMaintenance {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4385,6 +4393,13 @@ func (m *OmitLostStoresResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnconfirmedCause) > 0 {
+		i -= len(m.UnconfirmedCause)
+		copy(dAtA[i:], m.UnconfirmedCause)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnconfirmedCause)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if len(m.ReachableStoreIds) > 0 {
 		for iNdEx := len(m.ReachableStoreIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -5082,6 +5097,18 @@ func (m *ReportResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnderMaintenance {
+		i--
+		if m.IsUnderMaintenance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.DepartedStoreIds) > 0 {
 		for iNdEx := len(m.DepartedStoreIds) - 1; iNdEx >= 0; iNdEx-- {
@@ -7883,6 +7910,10 @@ func (m *OmitLostStoresResponse) SizeVT() (n int) {
 	if len(m.ReachableStoreIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ReachableStoreIds)*8)) + len(m.ReachableStoreIds)*8
 	}
+	l = len(m.UnconfirmedCause)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8258,6 +8289,9 @@ func (m *ReportResponse) SizeVT() (n int) {
 	}
 	if len(m.DepartedStoreIds) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DepartedStoreIds)*8)) + len(m.DepartedStoreIds)*8
+	}
+	if m.IsUnderMaintenance {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11172,6 +11206,38 @@ func (m *OmitLostStoresResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReachableStoreIds", wireType)
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnconfirmedCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnconfirmedCause = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13749,6 +13815,26 @@ func (m *ReportResponse) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DepartedStoreIds", wireType)
 			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnderMaintenance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnderMaintenance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

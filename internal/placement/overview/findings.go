@@ -3,6 +3,7 @@ package overview
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -107,13 +108,16 @@ func (j judge) checkNodes() {
 	j.addNodes(Warning, "disk-low", j.listNodes(func(node *api.NodeStatus) bool { return node.Space != "" && node.Space != "ok" && !refusesWrites(node) }),
 		"without space for imports", spaceStep)
 	j.addNodes(Warning, "memory-full", j.listNodes((*api.NodeStatus).GetMemoryFull), "without memory for new groups and cursors", "Raise --memory, or add nodes.")
-	var awaited []string
+	addressesByCause, awaitedByCause := map[string][]string{}, map[string][]string{}
 	for _, node := range j.status.Nodes {
-		awaited = append(awaited, node.AwaitedAddresses...)
+		if cause := node.UnconfirmedCause; node.UnconfirmedReplicaCount > 0 {
+			addressesByCause[cause], awaitedByCause[cause] = append(addressesByCause[cause], node.Address), append(awaitedByCause[cause], node.AwaitedAddresses...)
+		}
 	}
-	j.addNodes(Critical, "replicas-unconfirmed", j.listNodes(func(node *api.NodeStatus) bool { return node.UnconfirmedReplicaCount > 0 }),
-		"may have started from an old copy or disk image, with replicas that do not vote until they have the logs of "+joinNames(slices.Compact(slices.Sorted(slices.Values(awaited)))),
-		api.UnconfirmedReplicasStep)
+	for _, cause := range slices.Sorted(maps.Keys(addressesByCause)) {
+		description, nextStep := api.ExplainUnconfirmedCause(cause, joinNames(slices.Compact(slices.Sorted(slices.Values(awaitedByCause[cause])))))
+		j.addNodes(Critical, "replicas-unconfirmed", addressesByCause[cause], description, nextStep)
+	}
 	var degraded []string
 	for _, node := range j.status.Nodes {
 		if node.DegradedReason != "" {
