@@ -28,6 +28,8 @@ func (n *discardingNode) GetListedGeneration() uint64 { return n.listedGeneratio
 
 func (*discardingNode) ConfirmDefaultRetention(*api.Retention, time.Time) error { return nil }
 
+func (*discardingNode) SetMaintenance(bool) {}
+
 func (n *discardingNode) DiscardFormerStore(storeID uint64, _ []uint64) error {
 	n.discardedIDs = append(n.discardedIDs, storeID)
 	return nil

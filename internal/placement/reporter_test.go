@@ -24,6 +24,8 @@ func (*undiscardableNode) DiscardFormerStore(uint64, []uint64) error            
 func (*undiscardableNode) AddRevokedCertificates([]*api.RevokedCertificate) error  { return nil }
 func (*undiscardableNode) ConfirmDefaultRetention(*api.Retention, time.Time) error { return nil }
 
+func (*undiscardableNode) SetMaintenance(bool) {}
+
 func (n *undiscardableNode) SetAddresses(addresses map[uint64]string) error {
 	n.addresses = addresses
 	return nil
