@@ -127,7 +127,7 @@ func TestLeaderTokenIsComparedIfTheLastSegmentIsDamaged(t *testing.T) {
 		page.Status, page.LeaderHistory = saved.Status, &api.LeaderHistory{FirstOffsets: []uint64{0}, Tokens: []uint32{2}}
 		saveIdentity(page, 0)
 	})
-	f.flipLastBit(f.listDataFiles(segmentSuffix)[0])
+	f.flipLastBit(f.listDataFiles(packSuffix)[0])
 	_, err = f.trySave("g")
 	require.ErrorContains(t, err, "may lack its records")
 }

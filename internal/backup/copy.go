@@ -20,6 +20,7 @@ const (
 	maxPayloadsInFlight = 8
 	// progressRecordCount small records that were read count as progress.
 	progressRecordCount = 256
+	maxSmallRecordCount = 1024
 )
 
 // Summary describes a group that was saved, listed or restored.
@@ -38,6 +39,13 @@ type Summary struct {
 func summarizeCopy(saved *backuppb.GroupCopy) Summary {
 	status := saved.Status
 	return Summary{status.GetGroup(), status.GetGroupId(), status.GetFirstOffset(), status.GetNextOffset(), status.GetLogSizeBytes(), saved.Generation, saved.LacksKeys}
+}
+
+// isSmallCopy reports whether the work on saved, which may be nil, holds little memory.
+func isSmallCopy(saved *backuppb.GroupCopy) bool {
+	status, segments := saved.GetStatus(), saved.GetSegments()
+	return status.GetLogSizeBytes() < minSegmentBytes && status.GetNextOffset()-status.GetFirstOffset() <= maxSmallRecordCount &&
+		len(saved.GetKeyFiles()) <= 2 && (len(segments) == 0 || segments[0].SizeBytes < minSegmentBytes)
 }
 
 // copyReader reads one group's copy, in either format.
@@ -110,7 +118,7 @@ func (r *copyReader) visitRecords(fromOffset uint64, visit func(*api.Record) err
 		if segment.NextOffset <= nextOffset {
 			continue
 		}
-		records, err := r.directory.readSegment(r.dataPath, segment)
+		records, _, err := r.directory.readSegment(r.saved, segment)
 		if err != nil {
 			return err
 		}
@@ -127,21 +135,20 @@ func (r *copyReader) visitRecords(fromOffset uint64, visit func(*api.Record) err
 }
 
 // readSegment decodes a segment, which is an api.ReadResponse that holds only records.
-func (d *Directory) readSegment(dataPath string, segment *backuppb.Segment) ([]*api.Record, error) {
-	content, err := d.readDataFile(dataPath, segment.Digest, segmentSuffix)
-	if err != nil {
-		return nil, err
+func (d *Directory) readSegment(saved *backuppb.GroupCopy, segment *backuppb.Segment) (_ []*api.Record, content []byte, err error) {
+	if content, err = d.readDataFile(saved, segment.Digest, segmentSuffix); err != nil {
+		return nil, nil, err
 	}
 	var page api.ReadResponse
 	err = page.UnmarshalVTUnsafe(content)
-	return page.Records, err
+	return page.Records, content, err
 }
 
 // visitKeys visits the key files in order. Each is an api.ListKeysResponse that holds only keys.
 func (r *copyReader) visitKeys(visit func([]*api.SavedKey) error) error {
 	for _, digest := range r.saved.KeyFiles {
 		var page api.ListKeysResponse
-		content, err := r.directory.readDataFile(r.dataPath, digest, keyFileSuffix)
+		content, err := r.directory.readDataFile(r.saved, digest, keyFileSuffix)
 		if err == nil {
 			err = page.UnmarshalVTUnsafe(content)
 		}

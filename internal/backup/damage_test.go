@@ -173,7 +173,7 @@ func FuzzFileContent(f *testing.F) {
 			} else {
 				saved.KeyFiles[0] = digest
 			}
-			require.NoError(t, d.writeDataFile(d.getDataPath(saved.Status.GroupId), digest, suffix, slices.Clone(content)))
+			require.NoError(t, d.writeDataFile(saved.Status.GroupId, digest, suffix, slices.Clone(content)))
 			require.NoError(t, d.writeGeneration(generation))
 		}
 		if _, err := describeRestore(t, d); err == nil {

@@ -7,10 +7,11 @@
 //	_data/<group ID>/<digest>.records           up to 4 MiB of consecutive records
 //	_data/<group ID>/<digest>.keys              consecutive key records
 //	_data/<group ID>/<offset>-<digest>.payload  the bytes of one sideloaded record
+//	_data/0/<random ID>.pack                    the .records and .keys files below 64 KiB of many groups
 //	<group name>/                               format 1, which is only read
 //
 // No group name starts with "_", and no name becomes part of a new path. A data
-// file is named after its content, so generations share it and a second write
+// file is identified by its content, so generations share it and a second write
 // can only repair it.
 //
 // The write order is the node's own. Data files are durable before a generation file
@@ -27,11 +28,13 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/backup/backuppb"
 	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/localpath"
 )
@@ -147,9 +150,34 @@ func formatDataFileName(digest []byte, suffix string) string {
 	return fmt.Sprintf("%x%s", digest, suffix)
 }
 
-// readDataFile returns the checked content of a segment or key file.
-func (d *Directory) readDataFile(directory string, digest []byte, suffix string) ([]byte, error) {
-	path := filepath.Join(directory, formatDataFileName(digest, suffix))
+func (d *Directory) getDataFilePath(groupID uint64, digest []byte, suffix string) string {
+	return filepath.Join(d.getDataPath(groupID), formatDataFileName(digest, suffix))
+}
+
+// prepareDataDirectory creates a group's directory, and removes the partial files of interrupted runs.
+func (d *Directory) prepareDataDirectory(groupID uint64) error {
+	path := d.getDataPath(groupID)
+	if err := d.fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	names, err := d.fs.List(path)
+	for _, name := range names {
+		if strings.HasPrefix(name, localfile.PartialPrefix) {
+			err = errors.Join(err, d.fs.Remove(filepath.Join(path, name)))
+		}
+	}
+	return err
+}
+
+// readDataFile returns the checked content of a segment or key file of saved.
+func (d *Directory) readDataFile(saved *backuppb.GroupCopy, digest []byte, suffix string) ([]byte, error) {
+	if packed := findPackedFile(saved, digest); packed != nil {
+		return d.readPackedFile(packed)
+	}
+	return d.readCheckedFile(d.getDataFilePath(saved.Status.GetGroupId(), digest, suffix), digest)
+}
+
+func (d *Directory) readCheckedFile(path string, digest []byte) ([]byte, error) {
 	content, err := d.readFile(path)
 	if err != nil {
 		return nil, err
@@ -157,12 +185,13 @@ func (d *Directory) readDataFile(directory string, digest []byte, suffix string)
 	return content, compareDigests(path, api.ComputeDigest(content), digest)
 }
 
-// writeDataFile writes a segment or key file unless an intact one exists.
-func (d *Directory) writeDataFile(directory string, digest []byte, suffix string, content []byte) error {
-	if _, err := d.readDataFile(directory, digest, suffix); err == nil {
+// writeDataFile writes a segment or key file into a group's directory, unless that has an intact one.
+func (d *Directory) writeDataFile(groupID uint64, digest []byte, suffix string, content []byte) error {
+	path := d.getDataFilePath(groupID, digest, suffix)
+	if _, err := d.readCheckedFile(path, digest); err == nil {
 		return nil
 	}
-	return d.writeFile(filepath.Join(directory, formatDataFileName(digest, suffix)), content)
+	return d.writeFile(path, content)
 }
 
 func compareDigests(path string, actual, expected []byte) error {

@@ -1,17 +1,22 @@
 package backup
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/backup/backuppb"
+	"github.com/milvale/sidelog/internal/localfile"
 	"github.com/milvale/sidelog/internal/pb"
 )
 
@@ -201,18 +206,33 @@ func (d *Directory) writeGeneration(generation *backuppb.Generation) error {
 func (d *Directory) writeGenerationFile(path string, generation *backuppb.Generation) error {
 	// readGenerationFile would refuse the fields of a cluster that runs a later release.
 	pb.DiscardUnknownFields(generation)
-	body, err := generation.MarshalVT()
-	if err := errors.Join(err, checkCopyNames(generation.Groups)); err != nil {
+	if err := checkCopyNames(generation.Groups); err != nil {
 		return err
 	}
 	if err := d.syncDirectory(d.joinPath(dataDirectory)); err != nil {
 		return err
 	}
-	content := append([]byte(generationFileFormatLine), body...)
-	if err := d.writeFile(path, append(content, api.ComputeDigest(content)...)); err != nil {
+	if err := localfile.WriteAtomicallyFS(d.fs, path, func(output io.Writer) error { return encodeGeneration(output, generation) }); err != nil {
 		return err
 	}
 	return d.syncDirectory(d.joinPath(generationsDirectory))
+}
+
+// encodeGeneration holds the encoding of few groups at a time. Concatenated messages decode as one.
+func encodeGeneration(output io.Writer, g *backuppb.Generation) error {
+	parts := []*backuppb.Generation{{Number: g.Number, ClusterId: g.ClusterId, TimeUnixMs: g.TimeUnixMs, Failures: g.Failures, Settings: g.Settings}}
+	for groups := range slices.Chunk(g.Groups, 1024) {
+		parts = append(parts, &backuppb.Generation{Groups: groups})
+	}
+	hasher, buffered := xxh3.New(), bufio.NewWriter(output) // Flush returns the first error of a write.
+	body := io.MultiWriter(hasher, buffered)
+	_, _ = io.WriteString(body, generationFileFormatLine)
+	for _, part := range parts {
+		content, _ := part.MarshalVT() // It has no field that can fail.
+		_, _ = body.Write(content)
+	}
+	_, _ = buffered.Write(api.SumDigest(hasher))
+	return buffered.Flush()
 }
 
 // selectGeneration returns the requested generation, or else the latest complete

@@ -190,6 +190,20 @@ func (f fixture) flipLastBit(path string) {
 	require.NoError(f, os.WriteFile(path, content, 0o600))
 }
 
+// damageSegment flips a bit of one segment of saved, and of no other file in its pack.
+func (f fixture) damageSegment(saved *backuppb.GroupCopy, index int) {
+	digest := saved.Segments[index].Digest
+	packed := findPackedFile(saved, digest)
+	if packed == nil {
+		f.flipLastBit(f.getDataFilePath(saved.Status.GroupId, digest, segmentSuffix))
+		return
+	}
+	content, err := os.ReadFile(f.getPackPath(packed.PackId))
+	require.NoError(f, err)
+	content[packed.OffsetBytes] ^= 1
+	require.NoError(f, os.WriteFile(f.getPackPath(packed.PackId), content, 0o600))
+}
+
 // editCopies rewrites the file of a generation.
 func (f fixture) editCopies(number uint64, edit func(*backuppb.GroupCopy)) {
 	generation, err := f.readGeneration(number)

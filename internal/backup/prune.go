@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -72,6 +73,9 @@ func (d *Directory) Prune(ctx context.Context, policy PrunePolicy) (PruneResult,
 	}
 	p := &pruner{Directory: d, policy: policy, references: map[uint64]*references{}, result: PruneResult{Generations: []uint64{}}}
 	p.unconfirmed, p.predecessors = map[string][]*backuppb.GroupCopy{}, map[string][]*backuppb.GroupCopy{}
+	if err := p.listDataDirectories(); err != nil {
+		return PruneResult{}, err
+	}
 	if err := p.planRemovals(); err != nil {
 		return PruneResult{}, err
 	}
@@ -88,7 +92,7 @@ func (d *Directory) Prune(ctx context.Context, policy PrunePolicy) (PruneResult,
 type pruner struct {
 	*Directory
 	policy PrunePolicy
-	// references holds, by group ID, what the remaining generations need.
+	// references holds, by the group ID of each data directory, what the remaining generations need of it.
 	references map[uint64]*references
 	// kept holds the generations that stay, the latest first, and removed the latest readable one that goes.
 	kept    []*backuppb.Generation
@@ -105,6 +109,16 @@ type references struct {
 	fileNames map[string]bool
 	// offsetRanges holds the [first, next) of each copy. Payloads are named by offset, so no segment needs reading.
 	offsetRanges map[[2]uint64]bool
+}
+
+func (p *pruner) listDataDirectories() error {
+	names, err := p.listOptionalDirectory(p.joinPath(dataDirectory))
+	for _, name := range names {
+		if groupID, err := strconv.ParseUint(name, 10, 64); err == nil && name == strconv.FormatUint(groupID, 10) {
+			p.references[groupID] = &references{fileNames: map[string]bool{}, offsetRanges: map[[2]uint64]bool{}}
+		}
+	}
+	return err
 }
 
 // planRemovals fails if a generation that stays cannot be read, since its references are then unknown.
@@ -201,14 +215,15 @@ func (p *pruner) keepReduced(generation *backuppb.Generation) {
 
 func (p *pruner) addReferences(generation *backuppb.Generation) {
 	for _, saved := range generation.Groups {
-		if saved.Generation == format1Generation {
+		if packs := p.references[packGroupID]; packs != nil {
+			for _, packed := range saved.PackedFiles {
+				packs.fileNames[formatPackName(packed.PackId)] = true
+			}
+		}
+		needed := p.references[saved.Status.GetGroupId()]
+		if needed == nil || saved.Generation == format1Generation {
 			continue
 		}
-		groupID := saved.Status.GetGroupId()
-		if p.references[groupID] == nil {
-			p.references[groupID] = &references{fileNames: map[string]bool{}, offsetRanges: map[[2]uint64]bool{}}
-		}
-		needed := p.references[groupID]
 		needed.offsetRanges[[2]uint64{saved.Status.GetFirstOffset(), saved.Status.GetNextOffset()}] = true
 		for _, segment := range saved.Segments {
 			needed.fileNames[formatDataFileName(segment.Digest, segmentSuffix)] = true
@@ -235,7 +250,7 @@ func (p *pruner) removeGenerationFiles() error {
 		}
 	}
 	directory := p.joinPath(generationsDirectory)
-	if err := p.removeUnneededFiles(directory, nil); err != nil {
+	if err := p.removeUnneededFiles(directory, &references{}); err != nil {
 		return err
 	}
 	return p.syncDirectory(directory)
@@ -255,21 +270,13 @@ func (p *pruner) reduceGeneration(reduced *backuppb.Generation) error {
 }
 
 func (p *pruner) removeDataFiles(ctx context.Context) error {
-	names, err := p.listOptionalDirectory(p.joinPath(dataDirectory))
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		groupID, err := strconv.ParseUint(name, 10, 64)
-		if err != nil {
-			continue
-		}
-		path, needed := p.joinPath(dataDirectory, name), p.references[groupID]
+	for _, groupID := range slices.Sorted(maps.Keys(p.references)) {
+		path, needed := p.getDataPath(groupID), p.references[groupID]
 		if err := errors.Join(context.Cause(ctx), p.removeUnneededFiles(path, needed)); err != nil {
 			return err
 		}
-		if needed == nil && !p.policy.DryRun {
-			_ = p.fs.Remove(path) // It fails if the directory holds a file of another program.
+		if !p.policy.DryRun {
+			_ = p.fs.Remove(path) // It fails unless the directory is empty.
 		}
 	}
 	return nil
@@ -285,16 +292,16 @@ func (p *pruner) removeUnneededFiles(directory string, needed *references) error
 	return err
 }
 
-var dataFileNamePattern = regexp.MustCompile(`^[0-9a-f]{32}(\.records|\.keys)$`)
+var dataFileNamePattern = regexp.MustCompile(`^([0-9a-f]{32}(\.records|\.keys)|[0-9a-f]{16}\.pack)$`)
 
-// isUnneeded is false for any name that Save does not create. r may be nil.
+// isUnneeded is false for any name that Save does not create.
 func (r *references) isUnneeded(name string) bool {
 	if match := payloadNamePattern.FindStringSubmatch(name); match != nil {
 		offset, _ := strconv.ParseUint(match[1], 10, 64) // The pattern bounds it.
-		return r == nil || !r.containsOffset(offset)
+		return !r.containsOffset(offset)
 	}
 	if dataFileNamePattern.MatchString(name) {
-		return r == nil || !r.fileNames[name]
+		return !r.fileNames[name]
 	}
 	return strings.HasPrefix(name, localfile.PartialPrefix)
 }

@@ -40,7 +40,7 @@ func (p *pruner) checkRestorability(ctx context.Context) error {
 	if err := cmp.Or(p.checkLatestCopies(ctx, v, names), p.checkUnconfirmedCopies(ctx, v)); err != nil {
 		return err
 	}
-	err := runTasks(ctx, names, math.MaxInt64, func(ctx context.Context, _ *task, name string) error {
+	err := runTasks(ctx, names, largeGroupSlots, math.MaxInt64, func(ctx context.Context, _ *task, name string) error {
 		return findMissing(func(generation *backuppb.Generation) bool {
 			return findCopy(generation, name).GetGeneration() != format1Generation
 		},

@@ -26,7 +26,8 @@ func (f fixture) setSavedKey(saved *backuppb.GroupCopy, age time.Duration, seque
 	content, err := (&api.ListKeysResponse{Keys: []*api.SavedKey{{Sequence: sequence, Record: record}}}).MarshalVT()
 	require.NoError(f, err)
 	saved.KeyFiles = [][]byte{api.ComputeDigest(content)}
-	require.NoError(f, f.writeDataFile(f.getDataPath(saved.Status.GroupId), saved.KeyFiles[0], keyFileSuffix, content))
+	require.NoError(f, f.prepareDataDirectory(saved.Status.GroupId))
+	require.NoError(f, f.writeDataFile(saved.Status.GroupId, saved.KeyFiles[0], keyFileSuffix, content))
 }
 
 // writeEmptyCopies writes generations 1 to generationCount, each with a copy of the group "g" without records.

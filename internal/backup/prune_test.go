@@ -111,13 +111,14 @@ func TestPruneKeepsTheLastRestorableGeneration(t *testing.T) {
 		"short":   func(f fixture, path string) { require.NoError(f, os.Truncate(path, 1)) },
 		"altered": fixture.flipLastBit,
 	} {
-		for _, suffix := range []string{segmentSuffix, keyFileSuffix, ".payload"} {
+		for _, suffix := range []string{segmentSuffix, packSuffix, ".payload"} {
 			cases[kind+suffix] = func(f fixture) {
 				group := f.createGroup(kind + suffix)
 				f.appendRecords(group, 1, 1)
 				f.saveGroups(group.Name())
 				sharedPaths := f.listDataFiles(suffix)
 				f.appendRecords(group, 1, payloadBytes)
+				f.appendRecords(group, 1, minSegmentBytes)
 				f.saveGroups(group.Name())
 				damageFile(f, slices.DeleteFunc(f.listDataFiles(suffix), func(path string) bool { return slices.Contains(sharedPaths, path) })[0])
 				for _, policy := range []PrunePolicy{{KeepLast: 1}, {Generation: new(uint64(1))}} {

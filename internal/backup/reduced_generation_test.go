@@ -2,7 +2,6 @@ package backup
 
 import (
 	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -54,7 +53,7 @@ func TestPruneKeepsTheIntactPredecessorOfADamagedUnconfirmedCopy(t *testing.T) {
 	f.truncateGroup(lost, 2)
 	f.saveGroups()
 	saved := f.markUnconfirmed(2, "lost")
-	f.flipLastBit(filepath.Join(f.getDataPath(lost.ID()), formatDataFileName(saved.Segments[1].Digest, segmentSuffix)))
+	f.damageSegment(saved, 1)
 
 	for _, keptCount := range []int{1, 2} {
 		_, err := f.Prune(t.Context(), PrunePolicy{KeepLast: keptCount})
@@ -97,7 +96,7 @@ func TestPruneRemovesAPredecessorOnlyIfAnIntactCopyOfItsRecordsStays(t *testing.
 	damageCopy := func(f fixture, number uint64) {
 		generation, err := f.readGeneration(number)
 		require.NoError(t, err)
-		f.flipLastBit(filepath.Join(f.getDataPath(group.ID()), formatDataFileName(findCopy(generation, "g").Segments[0].Digest, segmentSuffix)))
+		f.damageSegment(findCopy(generation, "g"), 0)
 	}
 	f.markUnconfirmed(5, "g")
 	damageCopy(f, 5)
@@ -146,7 +145,7 @@ func TestPruneIgnoresTheReducedFileOfARemovedGeneration(t *testing.T) {
 	}
 	saved := f.markUnconfirmed(2, "g")
 	require.NoError(t, os.Remove(f.getGenerationFilePath(2)))
-	require.NoError(t, os.Remove(filepath.Join(f.getDataPath(group.ID()), formatDataFileName(saved.Segments[0].Digest, segmentSuffix))))
+	require.NoError(t, os.Remove(f.getPackPath(saved.PackedFiles[0].PackId)))
 	f.truncateGroup(group, 2)
 	for range 2 {
 		f.saveGroups()

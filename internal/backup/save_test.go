@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -128,13 +129,16 @@ func TestGenerations(t *testing.T) {
 			require.Equal(f, api.Code_CODE_GROUP_NOT_FOUND, api.GetCode(err))
 		},
 		"a run removes partial files and no others": func(f fixture) {
-			dataPath := f.getDataPath(f.createGroup("leftovers").ID())
+			group := f.createGroup("leftovers")
+			f.appendRecords(group, 1, minSegmentBytes)
 			f.saveGroups("leftovers")
-			partialPath, notesPath := filepath.Join(dataPath, localfile.PartialPrefix+"interrupted"), filepath.Join(dataPath, "notes.txt")
-			require.NoError(f, errors.Join(os.WriteFile(partialPath, nil, 0o600), os.WriteFile(notesPath, nil, 0o600)))
-			f.saveGroups("leftovers")
-			require.NoFileExists(f, partialPath)
-			require.FileExists(f, notesPath)
+			for _, dataPath := range []string{f.getDataPath(group.ID()), f.getDataPath(packGroupID)} {
+				partialPath, notesPath := filepath.Join(dataPath, localfile.PartialPrefix+"interrupted"), filepath.Join(dataPath, "notes.txt")
+				require.NoError(f, errors.Join(os.WriteFile(partialPath, nil, 0o600), os.WriteFile(notesPath, nil, 0o600)))
+				f.saveGroups("leftovers")
+				require.NoFileExists(f, partialPath)
+				require.FileExists(f, notesPath)
+			}
 		},
 		"a restore leaves a used group unchanged, and fills an unused one": func(f fixture) {
 			source, used := f.createGroup("target-source"), f.createGroup("target-used")
@@ -173,14 +177,15 @@ func TestGenerations(t *testing.T) {
 		"truncation overtakes the run": func(f fixture) {
 			group := f.createGroup("overtaken")
 			f.appendRecords(group, 3, payloadBytes)
-			disk, isTruncated := faultfs.New(vfs.Default, 1), false
-			disk.SetObserver(func(event faultfs.Event) {
-				if !isTruncated && strings.HasSuffix(event.NewPath, keyFileSuffix) {
-					isTruncated = true
-					f.truncateGroup(group, 2)
+			// The first request for records follows the status.
+			truncate := sync.OnceFunc(func() { f.truncateGroup(group, 2) })
+			intercept := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+				if method == api.Log_Read_FullMethodName {
+					truncate()
 				}
-			})
-			f.fs = disk
+				return invoke(ctx, method, request, response, connection, options...)
+			}
+			f.client = startClient(f.T, client.Config{Addresses: group.GetRoute().Replicas, DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(intercept)}})
 			require.EqualValues(f, 2, f.saveGroups("overtaken").Groups[0].FirstOffset)
 			f.verifyGenerations()
 		},
@@ -274,7 +279,7 @@ func TestDestinationFailures(t *testing.T) {
 				require.Contains(f, f.verifyGenerations(), uint64(2))
 				require.NoError(f, prune(f))
 				require.Equal(f, []uint64{2}, f.verifyGenerations())
-				require.Len(f, f.listDataFiles(""), 3)
+				require.Len(f, f.listDataFiles(""), 2)
 			})
 		},
 		"a full or failing disk": func(f fixture) {
@@ -285,6 +290,7 @@ func TestDestinationFailures(t *testing.T) {
 			for _, faults := range []faultfs.Faults{
 				{FreeBytes: new(int64(0))}, {FreeBytes: new(int64(payloadBytes / 2))},
 				failSync(faultfs.OperationSync, "_data/*/*"), failSync(faultfs.OperationSyncDirectory, "_data/*"), failSync(faultfs.OperationSync, "_generations/*"),
+				failSync(faultfs.OperationSync, "_data/0/*"), failSync(faultfs.OperationSyncDirectory, "_data/0"),
 			} {
 				f, disk, expected := f.cloneDirectory(), faultfs.New(vfs.Default, 1), syscall.EIO
 				if faults.FreeBytes != nil {

@@ -11,16 +11,19 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/milvale/sidelog/internal/rpc"
 )
 
 const (
-	// maxActiveGroups bounds the groups that move data, and so the memory.
-	maxActiveGroups = 32
+	// slotCount bounds the memory of the active groups. A small group mostly waits for round trips and commits, so many must be active.
+	slotCount = 1024
+	// A group has largeGroupSlots unless isSmallCopy holds. Before a backup knows that, it gets a page of up to 1 MiB of keys.
+	largeGroupSlots, smallSaveSlots, smallRestoreSlots = 32, 4, 1
 	// maxStartedGroups also counts the groups that wait for a leader, and so bounds their retries.
 	maxStartedGroups = 4096
-	// stallThreshold is how long a group keeps its slot while it waits for its first answer.
+	// stallThreshold is how long a group keeps its slots while it waits for its first answer.
 	stallThreshold = 250 * time.Millisecond
 	// maxReportedCauses bounds the causes in a GroupErrors message. It names every group.
 	maxReportedCauses = 10
@@ -29,7 +32,8 @@ const (
 // task is the work on one group. Each has its own idle timeout, so that
 // unavailable groups neither end the run nor keep other groups waiting.
 type task struct {
-	slots       chan struct{}
+	slots       *semaphore.Weighted
+	heldCount   int64
 	idleTimeout time.Duration
 	idleTimer   *time.Timer
 }
@@ -38,30 +42,47 @@ type task struct {
 func (t *task) reportProgress() { t.idleTimer.Reset(t.idleTimeout) }
 
 // waitForGroup runs call, which waits until the group answers, and releases the
-// task's slot meanwhile if that takes long.
+// task's slots meanwhile if that takes long.
 func (t *task) waitForGroup(call func() error) error {
-	stallTimer := time.AfterFunc(stallThreshold, func() { <-t.slots })
+	heldCount := t.heldCount
+	stallTimer := time.AfterFunc(stallThreshold, func() { t.slots.Release(heldCount) })
 	err := call()
 	if !stallTimer.Stop() {
-		t.idleTimer.Stop()
-		t.slots <- struct{}{}
+		t.acquireSlots(heldCount)
 	}
 	t.reportProgress()
 	return err
 }
 
-// runTasks calls run for each name. One group's failure does not stop the others.
-func runTasks(ctx context.Context, names []string, idleTimeout time.Duration, run func(ctx context.Context, t *task, name string) error) GroupErrors {
+// markLarge must precede the work on a copy that is not small.
+func (t *task) markLarge() {
+	if t.heldCount < largeGroupSlots {
+		t.slots.Release(t.heldCount)
+		t.acquireSlots(largeGroupSlots)
+	}
+}
+
+// acquireSlots suspends the idle timeout while it waits. The task must hold no slots.
+func (t *task) acquireSlots(count int64) {
+	t.idleTimer.Stop()
+	_ = t.slots.Acquire(context.Background(), count) // The other tasks end with the run's context.
+	t.heldCount = count
+	t.reportProgress()
+}
+
+// runTasks calls run for each name, with initialSlots. One group's failure does not stop the others.
+func runTasks(ctx context.Context, names []string, initialSlots int64, idleTimeout time.Duration, run func(ctx context.Context, t *task, name string) error) GroupErrors {
 	var (
 		tasks errgroup.Group
 		mutex sync.Mutex
 	)
 	tasks.SetLimit(maxStartedGroups)
-	slots, failures := make(chan struct{}, maxActiveGroups), GroupErrors{}
+	slots, failures := semaphore.NewWeighted(slotCount), GroupErrors{}
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		slots <- struct{}{}
+		_ = slots.Acquire(context.Background(), initialSlots) // Each name needs a result, also after the end of ctx.
 		tasks.Go(func() error {
-			if err := runTask(ctx, slots, idleTimeout, func(ctx context.Context, t *task) error { return run(ctx, t, name) }); err != nil {
+			t := &task{slots: slots, heldCount: initialSlots, idleTimeout: idleTimeout}
+			if err := t.run(ctx, func(ctx context.Context) error { return run(ctx, t, name) }); err != nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				failures[name] = err
@@ -73,18 +94,17 @@ func runTasks(ctx context.Context, names []string, idleTimeout time.Duration, ru
 	return failures
 }
 
-// runTask runs one task that already has a slot.
-func runTask(ctx context.Context, slots chan struct{}, idleTimeout time.Duration, run func(context.Context, *task) error) error {
+// run releases the task's slots when work returns.
+func (t *task) run(ctx context.Context, work func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	t := &task{slots: slots, idleTimeout: idleTimeout}
-	t.idleTimer = time.AfterFunc(idleTimeout, func() { cancel(newIdleError(idleTimeout)) })
+	t.idleTimer = time.AfterFunc(t.idleTimeout, func() { cancel(newIdleError(t.idleTimeout)) })
 	defer t.idleTimer.Stop()
-	defer func() { <-slots }()
+	defer func() { t.slots.Release(t.heldCount) }()
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
-	return run(rpc.WithProgressReporter(ctx, t.reportProgress), t)
+	return work(rpc.WithProgressReporter(ctx, t.reportProgress))
 }
 
 // ErrNoProgress is wrapped by the error of a group or request that timed out.

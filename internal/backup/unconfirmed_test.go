@@ -59,7 +59,7 @@ func TestUnconfirmedCopies(t *testing.T) {
 			_, err := f.Prune(f.Context(), PrunePolicy{KeepLast: 1, AcceptReplaced: true})
 			require.NoError(f, err)
 			require.Equal(f, []uint64{2}, f.verifyGenerations())
-			require.Len(f, f.listDataFiles(segmentSuffix), 1)
+			require.Len(f, f.listDataFiles(packSuffix), 1)
 			require.NoFileExists(f, f.getReducedFilePath(1))
 		},
 		"a backup with AcceptReplaced keeps none": func(f fixture) {

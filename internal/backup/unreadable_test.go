@@ -56,7 +56,7 @@ func TestUnreadableSegmentDoesNotSkipTheComparison(t *testing.T) {
 	f := newFixture(t, startClient(t, client.Config{}))
 	f.appendRecords(f.createGroup("g"), 1, 10)
 	f.saveGroups("g")
-	f.fs = unreadableFS{vfs.Default, f.listDataFiles(segmentSuffix)[0]}
+	f.fs = unreadableFS{vfs.Default, f.listDataFiles(packSuffix)[0]}
 	_, err := f.trySave("g")
 	require.ErrorContains(t, err, "cannot compare")
 	f.fs = vfs.Default

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/backup/backuppb"
 )
 
@@ -51,7 +53,7 @@ func (v *verifier) verifyGeneration(ctx context.Context, number uint64) error {
 	if err != nil {
 		return err
 	}
-	failures := runTasks(ctx, listCopyNames(generation), math.MaxInt64, func(ctx context.Context, _ *task, name string) error {
+	failures := runTasks(ctx, listCopyNames(generation), largeGroupSlots, math.MaxInt64, func(ctx context.Context, _ *task, name string) error {
 		return v.verifyCopy(ctx, findCopy(generation, name))
 	})
 	if number == format1Generation { // Its failures are files that cannot be read.
@@ -68,7 +70,8 @@ func (v *verifier) verifyCopy(ctx context.Context, saved *backuppb.GroupCopy) er
 		return err
 	}
 	defer reader.close()
-	return checkOnce(&v.intactCopies, reader.dataPath+string(reader.computeRestoreID()), func() error {
+	locations, _ := (&backuppb.GroupCopy{PackedFiles: saved.PackedFiles}).MarshalVT() // It has no field that can fail.
+	return checkOnce(&v.intactCopies, string(api.ComputeDigest(slices.Concat([]byte(reader.dataPath), reader.computeRestoreID(), locations))), func() error {
 		return reader.checkFiles(ctx, func(path string, digest []byte, reportProgress func()) error {
 			return checkOnce(&v.intactPayloads, path, func() error { return v.checkPayload(path, digest, reportProgress) })
 		})

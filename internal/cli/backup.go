@@ -52,7 +52,8 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 		Long: "Create groups from the latest complete generation. An existing group is never overwritten, and a\n" +
 			"rerun continues an interrupted restore. A group whose retention would drop records at once is refused\n" +
 			"without --allow-drop. The retention flags replace the saved policy. A restore also brings back the\n" +
-			"revoked certificates and, if it restores all groups into a cluster without any, the default retention.",
+			"revoked certificates and, if it restores all groups into a cluster without any, the default retention\n" +
+			"and the settings of import jobs.",
 		Args: requireArgs(1, math.MaxInt),
 		RunE: func(command *cobra.Command, args []string) (err error) {
 			restore.Groups, restore.Timeout = args[1:], options.timeout

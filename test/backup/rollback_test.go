@@ -86,7 +86,7 @@ func TestBackupRefusesAGroupWithTheIDOfALostOneWhoseCopyIsUnreadable(t *testing.
 	sh.RequireFailure("2 failed: lost-1 lost-2", "backup", directory)
 	sh.Run("group", "create", "lost-1")
 	sh.WithInput("other").Run("append", "lost-1")
-	paths := clitest.ListFiles(t, directory, "*/*/*.records")
+	paths := clitest.ListFiles(t, directory, "*/*/*.pack")
 	require.Len(t, paths, 1)
 	require.NoError(t, os.Remove(paths[0]))
 	sh.RequireFailure("restore that one", "backup", directory, "lost-1")

@@ -35,10 +35,25 @@ func TestBackupCommandsOfThePreviousRelease(t *testing.T) {
 		previous.Run("generation", "verify", directory)
 	})
 	directory := t.TempDir()
+	previous.Run("backup", directory)
 	current.Run("backup", directory)
-	previous.Run("restore", directory, "--as", "copy")
+	previous.RequireFailure("a later release wrote it", "restore", directory, "--as", "copy")
+	previous.RequireFailure("nothing was removed", "generation", "prune", directory, "--keep-last", "1")
+	current.Run("generation", "prune", directory, "--keep-last", "1")
+	current.Run("restore", directory, "--as", "copy")
 	require.Equal(t, "saved\n", current.Run("read", "copy"))
 	require.EqualValues(t, 2, current.GetGroupStatus("copy").Cursors[0].Offset)
+}
+
+func TestPreviousReleaseRestoresABackupOfItsClusterVersion(t *testing.T) {
+	devtest.RunInParallel(t)
+	current, previous, _ := startRelease(t, devtest.FourthRelease)
+	directory := t.TempDir()
+	previous.Run("group", "create", "g")
+	previous.WithInput("saved").Run("append", "g")
+	current.Run("backup", directory)
+	previous.Run("restore", directory, "--as", "copy")
+	require.Equal(t, "saved\n", previous.Run("read", "copy"))
 }
 
 func TestBackupAndRestoreRefuseAClusterBelowVersion4(t *testing.T) {

@@ -119,8 +119,10 @@ type ClusterSettings struct {
 	Generation          uint64                    `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	DefaultRetention    *api.Retention            `protobuf:"bytes,2,opt,name=default_retention,json=defaultRetention,proto3" json:"default_retention,omitempty"`
 	RevokedCertificates []*api.RevokedCertificate `protobuf:"bytes,3,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only the settings of the import jobs that have any, in the order of their changes. Set from cluster version 5 on.
+	Jobs          []*api.Job `protobuf:"bytes,4,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterSettings) Reset() {
@@ -170,6 +172,13 @@ func (x *ClusterSettings) GetDefaultRetention() *api.Retention {
 func (x *ClusterSettings) GetRevokedCertificates() []*api.RevokedCertificate {
 	if x != nil {
 		return x.RevokedCertificates
+	}
+	return nil
+}
+
+func (x *ClusterSettings) GetJobs() []*api.Job {
+	if x != nil {
+		return x.Jobs
 	}
 	return nil
 }
@@ -246,8 +255,10 @@ type GroupCopy struct {
 	OriginalGroupId uint64 `protobuf:"varint,6,opt,name=original_group_id,json=originalGroupId,proto3" json:"original_group_id,omitempty"`
 	// The catalog of this generation of the meta group, or of a later one, held the group. Set from cluster version 4 on.
 	MetaGeneration uint64 `protobuf:"varint,7,opt,name=meta_generation,json=metaGeneration,proto3" json:"meta_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The segments and key files that are in packs instead of the group's directory. Set from cluster version 5 on.
+	PackedFiles   []*PackedFile `protobuf:"bytes,8,rep,name=packed_files,json=packedFiles,proto3" json:"packed_files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupCopy) Reset() {
@@ -329,6 +340,82 @@ func (x *GroupCopy) GetMetaGeneration() uint64 {
 	return 0
 }
 
+func (x *GroupCopy) GetPackedFiles() []*PackedFile {
+	if x != nil {
+		return x.PackedFiles
+	}
+	return nil
+}
+
+// PackedFile locates the segment or key file with digest.
+type PackedFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	PackId        uint64                 `protobuf:"fixed64,2,opt,name=pack_id,json=packId,proto3" json:"pack_id,omitempty"`
+	OffsetBytes   uint32                 `protobuf:"varint,3,opt,name=offset_bytes,json=offsetBytes,proto3" json:"offset_bytes,omitempty"`
+	SizeBytes     uint32                 `protobuf:"varint,4,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedFile) Reset() {
+	*x = PackedFile{}
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedFile) ProtoMessage() {}
+
+func (x *PackedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedFile.ProtoReflect.Descriptor instead.
+func (*PackedFile) Descriptor() ([]byte, []int) {
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PackedFile) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *PackedFile) GetPackId() uint64 {
+	if x != nil {
+		return x.PackId
+	}
+	return 0
+}
+
+func (x *PackedFile) GetOffsetBytes() uint32 {
+	if x != nil {
+		return x.OffsetBytes
+	}
+	return 0
+}
+
+func (x *PackedFile) GetSizeBytes() uint32 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
 // LogIdentity tells the saved log from another with its group ID.
 type LogIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -347,7 +434,7 @@ type LogIdentity struct {
 
 func (x *LogIdentity) Reset() {
 	*x = LogIdentity{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +446,7 @@ func (x *LogIdentity) String() string {
 func (*LogIdentity) ProtoMessage() {}
 
 func (x *LogIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[4]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +459,7 @@ func (x *LogIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogIdentity.ProtoReflect.Descriptor instead.
 func (*LogIdentity) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogIdentity) GetIssuerToken() uint64 {
@@ -423,7 +510,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +522,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[5]
+	mi := &file_internal_backup_backuppb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +535,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_backup_backuppb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Segment) GetDigest() []byte {
@@ -483,7 +570,7 @@ var File_internal_backup_backuppb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
-	"%internal/backup/backuppb/backup.proto\x12\x17sidelog.internal.backup\x1a\x11api/cluster.proto\x1a\rapi/log.proto\"\xa5\x02\n" +
+	"%internal/backup/backuppb/backup.proto\x12\x17sidelog.internal.backup\x1a\x11api/cluster.proto\x1a\rapi/job.proto\x1a\rapi/log.proto\"\xa5\x02\n" +
 	"\n" +
 	"Generation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
@@ -493,16 +580,17 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"timeUnixMs\x12:\n" +
 	"\x06groups\x18\x04 \x03(\v2\".sidelog.internal.backup.GroupCopyR\x06groups\x12<\n" +
 	"\bfailures\x18\x05 \x03(\v2 .sidelog.internal.backup.FailureR\bfailures\x12D\n" +
-	"\bsettings\x18\x06 \x01(\v2(.sidelog.internal.backup.ClusterSettingsR\bsettings\"\xc8\x01\n" +
+	"\bsettings\x18\x06 \x01(\v2(.sidelog.internal.backup.ClusterSettingsR\bsettings\"\xed\x01\n" +
 	"\x0fClusterSettings\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12B\n" +
 	"\x11default_retention\x18\x02 \x01(\v2\x15.sidelog.v1.RetentionR\x10defaultRetention\x12Q\n" +
-	"\x14revoked_certificates\x18\x03 \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\"5\n" +
+	"\x14revoked_certificates\x18\x03 \x03(\v2\x1e.sidelog.v1.RevokedCertificateR\x13revokedCertificates\x12#\n" +
+	"\x04jobs\x18\x04 \x03(\v2\x0f.sidelog.v1.JobR\x04jobs\"5\n" +
 	"\aFailure\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x14\n" +
-	"\x05cause\x18\x02 \x01(\tR\x05cause\"\xab\x02\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\"\xf3\x02\n" +
 	"\tGroupCopy\x12/\n" +
 	"\x06status\x18\x01 \x01(\v2\x17.sidelog.v1.GroupStatusR\x06status\x12\x1e\n" +
 	"\n" +
@@ -513,7 +601,15 @@ const file_internal_backup_backuppb_backup_proto_rawDesc = "" +
 	"\n" +
 	"lacks_keys\x18\x05 \x01(\bR\tlacksKeys\x12*\n" +
 	"\x11original_group_id\x18\x06 \x01(\x04R\x0foriginalGroupId\x12'\n" +
-	"\x0fmeta_generation\x18\a \x01(\x04R\x0emetaGeneration\"\xea\x01\n" +
+	"\x0fmeta_generation\x18\a \x01(\x04R\x0emetaGeneration\x12F\n" +
+	"\fpacked_files\x18\b \x03(\v2#.sidelog.internal.backup.PackedFileR\vpackedFiles\"\x7f\n" +
+	"\n" +
+	"PackedFile\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x17\n" +
+	"\apack_id\x18\x02 \x01(\x06R\x06packId\x12!\n" +
+	"\foffset_bytes\x18\x03 \x01(\rR\voffsetBytes\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x04 \x01(\rR\tsizeBytes\"\xea\x01\n" +
 	"\vLogIdentity\x12!\n" +
 	"\fissuer_token\x18\x01 \x01(\x06R\vissuerToken\x12(\n" +
 	"\x10last_record_term\x18\x02 \x01(\x04R\x0elastRecordTerm\x12!\n" +
@@ -540,32 +636,36 @@ func file_internal_backup_backuppb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_backup_backuppb_backup_proto_rawDescData
 }
 
-var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_backup_backuppb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_backup_backuppb_backup_proto_goTypes = []any{
 	(*Generation)(nil),             // 0: sidelog.internal.backup.Generation
 	(*ClusterSettings)(nil),        // 1: sidelog.internal.backup.ClusterSettings
 	(*Failure)(nil),                // 2: sidelog.internal.backup.Failure
 	(*GroupCopy)(nil),              // 3: sidelog.internal.backup.GroupCopy
-	(*LogIdentity)(nil),            // 4: sidelog.internal.backup.LogIdentity
-	(*Segment)(nil),                // 5: sidelog.internal.backup.Segment
-	(*api.Retention)(nil),          // 6: sidelog.v1.Retention
-	(*api.RevokedCertificate)(nil), // 7: sidelog.v1.RevokedCertificate
-	(*api.GroupStatus)(nil),        // 8: sidelog.v1.GroupStatus
+	(*PackedFile)(nil),             // 4: sidelog.internal.backup.PackedFile
+	(*LogIdentity)(nil),            // 5: sidelog.internal.backup.LogIdentity
+	(*Segment)(nil),                // 6: sidelog.internal.backup.Segment
+	(*api.Retention)(nil),          // 7: sidelog.v1.Retention
+	(*api.RevokedCertificate)(nil), // 8: sidelog.v1.RevokedCertificate
+	(*api.Job)(nil),                // 9: sidelog.v1.Job
+	(*api.GroupStatus)(nil),        // 10: sidelog.v1.GroupStatus
 }
 var file_internal_backup_backuppb_backup_proto_depIdxs = []int32{
-	3, // 0: sidelog.internal.backup.Generation.groups:type_name -> sidelog.internal.backup.GroupCopy
-	2, // 1: sidelog.internal.backup.Generation.failures:type_name -> sidelog.internal.backup.Failure
-	1, // 2: sidelog.internal.backup.Generation.settings:type_name -> sidelog.internal.backup.ClusterSettings
-	6, // 3: sidelog.internal.backup.ClusterSettings.default_retention:type_name -> sidelog.v1.Retention
-	7, // 4: sidelog.internal.backup.ClusterSettings.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
-	8, // 5: sidelog.internal.backup.GroupCopy.status:type_name -> sidelog.v1.GroupStatus
-	5, // 6: sidelog.internal.backup.GroupCopy.segments:type_name -> sidelog.internal.backup.Segment
-	6, // 7: sidelog.internal.backup.LogIdentity.suspended_retention:type_name -> sidelog.v1.Retention
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3,  // 0: sidelog.internal.backup.Generation.groups:type_name -> sidelog.internal.backup.GroupCopy
+	2,  // 1: sidelog.internal.backup.Generation.failures:type_name -> sidelog.internal.backup.Failure
+	1,  // 2: sidelog.internal.backup.Generation.settings:type_name -> sidelog.internal.backup.ClusterSettings
+	7,  // 3: sidelog.internal.backup.ClusterSettings.default_retention:type_name -> sidelog.v1.Retention
+	8,  // 4: sidelog.internal.backup.ClusterSettings.revoked_certificates:type_name -> sidelog.v1.RevokedCertificate
+	9,  // 5: sidelog.internal.backup.ClusterSettings.jobs:type_name -> sidelog.v1.Job
+	10, // 6: sidelog.internal.backup.GroupCopy.status:type_name -> sidelog.v1.GroupStatus
+	6,  // 7: sidelog.internal.backup.GroupCopy.segments:type_name -> sidelog.internal.backup.Segment
+	4,  // 8: sidelog.internal.backup.GroupCopy.packed_files:type_name -> sidelog.internal.backup.PackedFile
+	7,  // 9: sidelog.internal.backup.LogIdentity.suspended_retention:type_name -> sidelog.v1.Retention
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_backup_backuppb_backup_proto_init() }
@@ -579,7 +679,7 @@ func file_internal_backup_backuppb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_backup_backuppb_backup_proto_rawDesc), len(file_internal_backup_backuppb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,7 +5,12 @@ var destinationFailures = test{"backup", "TestDestinationFailures"}
 var backupMutations = []mutation{
 	{
 		"backup-group-directory-sync", "backup/save_group.go",
-		[]edit{{"s.directory.syncDirectory(s.dataPath)", "nil"}},
+		[]edit{{"s.directory.syncDirectory(s.getDataPath())", "nil"}},
+		destinationFailures,
+	},
+	{
+		"backup-pack-directory-sync", "backup/pack.go",
+		[]edit{{"w.directory.syncDirectory(w.directory.getDataPath(packGroupID))", "nil"}},
 		destinationFailures,
 	},
 	{

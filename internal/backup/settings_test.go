@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/client"
+)
+
+func (f fixture) setJob(request *api.SetJobRequest) {
+	_, err := f.client.SetJob(f.Context(), request)
+	require.NoError(f, err)
+}
+
+// describeJobs returns the settings by job ID.
+func (f fixture) describeJobs() map[string]string {
+	jobs, err := fetchJobSettings(f.Context(), f.client)
+	require.NoError(f, err)
+	descriptions := map[string]string{}
+	for _, setting := range jobs {
+		descriptions[setting.JobId] = fmt.Sprint(setting.State.Label(), " ", setting.Weight, " ", setting.MaxBytesPerSecond)
+	}
+	return descriptions
+}
+
+func TestRestoreBringsBackJobSettingsAndPlacement(t *testing.T) {
+	t.Parallel()
+	source := newFixture(t, startClient(t, client.Config{}))
+	target := fixture{t, source.Directory, startClient(t, client.Config{})}
+	groups, err := source.client.CreateGroupsWith(t.Context(), []string{"g"}, client.CreateOptions{Placement: api.Placement_PLACEMENT_MANUAL.Enum()})
+	require.NoError(t, err)
+	for _, sizeBytes := range []int{10, payloadBytes} {
+		_, err = groups[0].Append(t.Context(), make([]byte, sizeBytes), client.WithJobID("cancelled"))
+		require.NoError(t, err)
+	}
+	source.setJob(&api.SetJobRequest{JobId: "cancelled", State: api.JobState_JOB_STATE_CANCELLED.Enum()})
+	source.setJob(&api.SetJobRequest{JobId: "paused", State: api.JobState_JOB_STATE_PAUSED.Enum(), Weight: new(uint32(7))})
+	source.setJob(&api.SetJobRequest{JobId: "limited", MaxBytesPerSecond: new(uint64(1000))})
+	source.setJob(&api.SetJobRequest{JobId: "both", Weight: new(uint32(2))})
+	target.setJob(&api.SetJobRequest{JobId: "both", Weight: new(uint32(3))})
+	source.saveGroups()
+
+	require.Empty(t, target.restoreGroups(RestoreOptions{}).Warnings)
+	require.Equal(t, map[string]string{"cancelled": "cancelled 1 0", "paused": "paused 7 0", "limited": "running 1 1000", "both": "running 3 0"}, target.describeJobs())
+	restored := target.openGroup("g")
+	target.requireSameRecords(source.readRecords(groups[0]), restored)
+	require.Equal(t, api.Placement_PLACEMENT_MANUAL, target.getStatus(restored).Placement)
+	_, err = restored.Append(t.Context(), []byte("late"), client.WithJobID("cancelled"))
+	require.Equal(t, api.Code_CODE_JOB_CANCELLED, api.GetCode(err))
+
+	// Neither a rerun nor a restore into the saved cluster undoes a later change.
+	for _, f := range []fixture{target, source} {
+		f.setJob(&api.SetJobRequest{JobId: "limited", MaxBytesPerSecond: new(uint64(0))})
+		f.restoreGroups(RestoreOptions{})
+		require.NotContains(t, f.describeJobs(), "limited")
+	}
+}
