@@ -87,7 +87,8 @@ func (g *Group) Delete(ctx context.Context, force bool) error {
 	if err != nil && !wasRemovedByEarlierAttempt(err, api.Code_CODE_GROUP_NOT_FOUND) {
 		return err
 	}
-	g.client.forgetGroup(g)
+	g.isDeleted.Store(true)
+	g.client.groups.remove(g)
 	return nil
 }
 

@@ -76,6 +76,7 @@ type Client struct {
 	pacer      wakeup.Pacer
 	sweeper    sweeper
 	resolver   resolver
+	groups     groupCache
 	// probeSlots bounds the concurrent leader probes.
 	probeSlots chan struct{}
 	clusterID  atomic.Uint64
@@ -83,8 +84,6 @@ type Client struct {
 
 	mutex sync.RWMutex
 	nodes map[string]*node
-	// groups holds the latest known incarnation of each name.
-	groups map[string]*Group
 }
 
 // New returns a client. It connects to a node when a call first needs it.
@@ -109,7 +108,6 @@ func New(config Config) (*Client, error) {
 		link:       pacing.NewClientLink(),
 		probeSlots: make(chan struct{}, maxConcurrentProbes),
 		nodes:      make(map[string]*node),
-		groups:     make(map[string]*Group),
 	}
 	c.bulkBudget = newBudget(c.budget.limitBytes/2 + 1)
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

@@ -14,7 +14,7 @@ import (
 
 // Group is a handle to one log. It pins the group's ID: once the group is
 // deleted, its calls fail with CODE_GROUP_NOT_FOUND even if the name is reused.
-// A handle needs no closing.
+// A handle needs no closing: the client frees those that the program has dropped and not opened recently.
 type Group struct {
 	client *Client
 	name   string
@@ -84,7 +84,7 @@ func (c *Client) OpenGroups(ctx context.Context, names []string) ([]*Group, erro
 		routes := make(map[string]*api.Route, len(names))
 		for _, name := range names {
 			routes[name] = lookup.routes[name]
-			if cached := c.findGroup(name); !isDefinite(routes[name]) && cached != nil && !cached.isDeleted.Load() {
+			if cached := c.groups.find(name); !isDefinite(routes[name]) && cached != nil && !cached.isDeleted.Load() {
 				routes[name] = cached.GetRoute()
 				routes[name].Stale = true
 			}
@@ -230,12 +230,6 @@ func (c *Client) collectGroups(ctx context.Context, names []string, fetchRoutes 
 	return groups, nil
 }
 
-func (c *Client) findGroup(name string) *Group {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	return c.groups[name]
-}
-
 // registerGroup returns the one handle of a group, so that all callers share
 // its route and its batches.
 func (c *Client) registerGroup(name string, found *api.Route) *Group {
@@ -247,12 +241,7 @@ func (c *Client) registerGroup(name string, found *api.Route) *Group {
 	group.isIDUnconfirmed.Store(found.Stale)
 	group.replicaCount.Store(found.ReplicaCount)
 
-	c.mutex.Lock()
-	cached := c.groups[name]
-	if cached == nil || cached.id < group.id {
-		c.groups[name] = group
-	}
-	c.mutex.Unlock()
+	cached := c.groups.add(group)
 	if cached != nil && cached.id > group.id && found.Stale {
 		return cached
 	}
@@ -263,16 +252,6 @@ func (c *Client) registerGroup(name string, found *api.Route) *Group {
 	cached.replicaCount.Store(found.ReplicaCount)
 	cached.mergeRoute(found)
 	return cached
-}
-
-// forgetGroup drops a deleted group from the cache.
-func (c *Client) forgetGroup(group *Group) {
-	group.isDeleted.Store(true)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.groups[group.name] == group {
-		delete(c.groups, group.name)
-	}
 }
 
 func getFirst(groups []*Group, err error) (*Group, error) {
