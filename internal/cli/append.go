@@ -27,12 +27,12 @@ func (f *appendFlags) addFlags(flags *pflag.FlagSet) {
 	addEpochFlag(flags, &f.epoch)
 }
 
-// buildOptions returns the options of the record with this index in the input. key may be empty.
-func (f *appendFlags) buildOptions(flags *pflag.FlagSet, key string, recordIndex uint64) []client.AppendOption {
-	return append(f.buildConditions(flags, recordIndex), client.WithKey(key), client.WithMetadata([]byte(f.metadata)))
+// buildOptions returns the options of an input that is one record.
+func (f *appendFlags) buildOptions(flags *pflag.FlagSet) []client.AppendOption {
+	return append(f.buildConditions(flags, 0), client.WithKey(f.key), client.WithMetadata([]byte(f.metadata)))
 }
 
-// buildConditions returns the options of a batch that starts with that record.
+// buildConditions returns the options of a batch that starts with the record of this index in the input.
 func (f *appendFlags) buildConditions(flags *pflag.FlagSet, recordIndex uint64) []client.AppendOption {
 	options := []client.AppendOption{client.WithEpoch(f.epoch)}
 	if flags.Changed("expected-offset") {
@@ -51,19 +51,13 @@ type appendOutput struct {
 
 func newAppendCommand(options *globalOptions) *cobra.Command {
 	var flags appendFlags
-	command := &cobra.Command{
-		Use:   "append GROUP [FILE]",
-		Short: "Append a file or standard input, and print each record's offset once it is saved",
-		Args:  requireArgs(1, 2),
-		RunE: func(command *cobra.Command, args []string) error {
-			return runWithInput(command, options, args, &flags, func(ctx context.Context, input appendInput) error {
-				if flags.hasLines {
-					return input.appendLines(ctx, &flags)
-				}
-				return input.appendRecord(ctx, flags.buildOptions(command.Flags(), flags.key, 0))
-			})
-		},
-	}
+	command := newCommand("append GROUP [FILE]", "Append a file or standard input, and print each record's offset once it is saved")
+	command.RunE = options.withInput(&flags, func(ctx context.Context, input appendInput) error {
+		if flags.hasLines {
+			return input.appendLines(ctx, &flags)
+		}
+		return input.appendRecord(ctx, flags.buildOptions(command.Flags()))
+	})
 	flags.addFlags(command.Flags())
 	command.Flags().BoolVar(&flags.hasLines, "lines", false, "append one record per line, without its LF or CRLF")
 	return command
@@ -76,20 +70,18 @@ type appendInput struct {
 	input *inputFile
 }
 
-// runWithInput opens the arguments GROUP [FILE].
-func runWithInput(command *cobra.Command, options *globalOptions, args []string, flags *appendFlags, body func(context.Context, appendInput) error) error {
-	path := "-"
-	if len(args) == 2 {
-		path = args[1]
+// withInput returns the RunE of a command with the arguments GROUP [FILE], which it opens.
+func (o *globalOptions) withInput(flags *appendFlags, body func(context.Context, appendInput) error) runFunc {
+	return func(command *cobra.Command, args []string) error {
+		input, err := openInputFile(append(args, "-")[1], flags)
+		if err != nil {
+			return err
+		}
+		defer input.close()
+		return o.runOnGroup(command, args[0], func(ctx context.Context, s *session, group *client.Group) error {
+			return body(ctx, appendInput{session: s, group: group, input: input})
+		})
 	}
-	input, err := openInputFile(path, flags)
-	if err != nil {
-		return err
-	}
-	defer input.close()
-	return options.runOnGroup(command, args[0], func(ctx context.Context, s *session, group *client.Group) error {
-		return body(ctx, appendInput{session: s, group: group, input: input})
-	})
 }
 
 // openStream returns the input as a reader that fails once ctx ends, which a

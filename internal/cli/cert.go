@@ -18,7 +18,8 @@ const (
 func newCertCommand(options *globalOptions) *cobra.Command {
 	command := newParentCommand("cert", "Create and revoke TLS certificates of nodes and clients",
 		newCreateAuthorityCommand(options), newCreateNodeCertCommand(options), newCreateClientCertCommand(options),
-		options.addClientFlags(newRevokeCommand(options)), options.addClientFlags(newListRevokedCommand(options)))
+		options.addClientFlags(newRevokeCommand(options)),
+		options.addClientFlags(newSimpleCommand("list-revoked", "List the revoked certificates", options.withClient(printRevokedCertificates))))
 	command.Example = "  sidelog cert create-ca\n" +
 		"  sidelog cert create-node localhost 127.0.0.1\n" +
 		"  sidelog cert create-client admin --role admin\n" +
@@ -27,55 +28,37 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 }
 
 func newCreateAuthorityCommand(options *globalOptions) *cobra.Command {
-	var directory string
-	var lifetime time.Duration
-	command := &cobra.Command{
-		Use:   "create-ca",
-		Short: "Create the cluster's certificate authority: ca.crt and ca.key",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return options.printCertificate(command, func() (string, error) { return security.CreateAuthority(directory, lifetime) })
-		},
-	}
-	command.Flags().StringVar(&directory, "cert-dir", defaultCertDirectory, "output `directory`")
-	command.Flags().DurationVar(&lifetime, "lifetime", defaultAuthorityLifetime, "validity period")
+	command := newCommand("create-ca", "Create the cluster's certificate authority: ca.crt and ca.key")
+	directory := command.Flags().String("cert-dir", defaultCertDirectory, "output `directory`")
+	lifetime := command.Flags().Duration("lifetime", defaultAuthorityLifetime, "validity period")
+	command.RunE = options.withCertificate(func([]string) (string, error) { return security.CreateAuthority(*directory, *lifetime) })
 	return command
 }
 
 func newCreateNodeCertCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "create-node HOST...",
-		Short: "Create node.crt and node.key for the given host names and IP addresses",
-		Args:  cobra.MinimumNArgs(1),
-	}
+	command := newCommand("create-node HOST...", "Create node.crt and node.key for the given host names and IP addresses")
 	getIssueOptions := addIssueFlags(command)
-	command.RunE = func(command *cobra.Command, hosts []string) error {
-		return options.printCertificate(command, func() (string, error) { return security.IssueNode(getIssueOptions(), hosts) })
-	}
+	command.RunE = options.withCertificate(func(hosts []string) (string, error) { return security.IssueNode(getIssueOptions(), hosts) })
 	return command
 }
 
 func newCreateClientCertCommand(options *globalOptions) *cobra.Command {
 	var roles []string
-	command := &cobra.Command{
-		Use:   "create-client NAME --role ROLE[:PREFIX]...",
-		Short: "Create client.NAME.crt and client.NAME.key",
-		Args:  cobra.ExactArgs(1),
-	}
+	command := newCommand("create-client NAME --role ROLE[:PREFIX]...", "Create client.NAME.crt and client.NAME.key")
 	getIssueOptions := addIssueFlags(command)
 	command.Flags().StringSliceVar(&roles, "role", nil, "read, consume, write or admin, as `ROLE[:PREFIX]`; a prefix limits it to group names that start with it (required, repeatable)")
 	cobra.CheckErr(command.MarkFlagRequired("role"))
-	command.RunE = func(command *cobra.Command, args []string) error {
+	command.RunE = options.withCertificate(func(args []string) (string, error) {
 		var grants []security.Grant
 		for _, role := range roles {
 			grant, err := security.ParseGrant(role)
 			if err != nil {
-				return err
+				return "", err
 			}
 			grants = append(grants, grant)
 		}
-		return options.printCertificate(command, func() (string, error) { return security.IssueClient(getIssueOptions(), args[0], grants) })
-	}
+		return security.IssueClient(getIssueOptions(), args[0], grants)
+	})
 	return command
 }
 
@@ -93,10 +76,13 @@ func addIssueFlags(command *cobra.Command) func() security.IssueOptions {
 	}
 }
 
-func (o *globalOptions) printCertificate(command *cobra.Command, create func() (path string, err error)) error {
-	path, err := create()
-	if err != nil {
-		return err
+// withCertificate returns the RunE of a command that creates a certificate.
+func (o *globalOptions) withCertificate(create func(args []string) (path string, err error)) runFunc {
+	return func(command *cobra.Command, args []string) error {
+		path, err := create(args)
+		if err != nil {
+			return err
+		}
+		return o.printResult(command, map[string]string{"certificate": path}, "created %s and its key", path)
 	}
-	return o.printResult(command, map[string]string{"certificate": path}, "created %s and its key", path)
 }

@@ -93,21 +93,28 @@ func (o *globalOptions) runClient(command *cobra.Command, body func(context.Cont
 }
 
 // withClient returns the RunE of a command that checks nothing before runClient.
-func (o *globalOptions) withClient(body func(ctx context.Context, s *session, args []string) error) func(*cobra.Command, []string) error {
+func (o *globalOptions) withClient(body func(ctx context.Context, s *session, args []string) error) runFunc {
 	return func(command *cobra.Command, args []string) error {
 		return o.runClient(command, func(ctx context.Context, s *session) error { return body(ctx, s, args) })
 	}
 }
 
-// runOnClusterStatus is runClient for a command that reports on the cluster's status.
-func (o *globalOptions) runOnClusterStatus(command *cobra.Command, report func(*session, *api.ClusterStatus) error) error {
-	return o.runClient(command, func(ctx context.Context, s *session) error {
+// withClusterStatus is withClient for a command that reports on the cluster's status.
+func (o *globalOptions) withClusterStatus(report func(*session, *api.ClusterStatus) error) runFunc {
+	return o.withClient(func(ctx context.Context, s *session, _ []string) error {
 		status, err := s.client.GetClusterStatus(ctx)
 		if err != nil {
 			return err
 		}
 		return report(s, status)
 	})
+}
+
+// withGroup is withClient for a command whose first argument is an existing group.
+func (o *globalOptions) withGroup(body func(ctx context.Context, s *session, group *client.Group, args []string) error) runFunc {
+	return func(command *cobra.Command, args []string) error {
+		return o.runOnGroup(command, args[0], func(ctx context.Context, s *session, group *client.Group) error { return body(ctx, s, group, args) })
+	}
 }
 
 // runOnGroup is runClient for a command that addresses one existing group.

@@ -13,7 +13,9 @@ import (
 
 func newCursorCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("cursor", "Manage cursors, the next offsets that named consumers need",
-		newCursorListCommand(options), newCursorSetCommand(options), newCursorDeleteCommand(options))
+		newSimpleCommand("list GROUP", "List a group's cursors", options.withGroupCall(buildCursorRows, fetchGroupStatus)),
+		newCursorSetCommand(options),
+		newSimpleCommand("delete GROUP NAME", "Delete a cursor", options.withGroupCall(buildCursorRows, deleteCursor)))
 }
 
 func buildCursorRows(status *api.GroupStatus) [][]any {
@@ -24,44 +26,34 @@ func buildCursorRows(status *api.GroupStatus) [][]any {
 	return rows
 }
 
-func newCursorListCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "list GROUP",
-		Short: "List a group's cursors",
-		Args:  requireArgs(1, 1),
-		RunE: options.withGroupCall(buildCursorRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
-			return group.GetStatus(ctx, client.ReadOptions{})
-		}),
-	}
+func fetchGroupStatus(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
+	return group.GetStatus(ctx, client.ReadOptions{})
 }
 
 func newCursorSetCommand(options *globalOptions) *cobra.Command {
 	var atSnapshot, rewind bool
-	command := &cobra.Command{
-		Use:   "set GROUP NAME {OFFSET | --at-snapshot}",
-		Short: "Create or move a cursor",
-		Args:  requireArgs(2, 3),
-		RunE: func(command *cobra.Command, args []string) error {
-			if atSnapshot == (len(args) == 3) || (atSnapshot && rewind) {
-				return errors.New("expected either OFFSET, with an optional --rewind, or --at-snapshot")
+	command := newCommand("set GROUP NAME {OFFSET | --at-snapshot}", "Create or move a cursor")
+	command.Args = requireArgs(2, 3)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if atSnapshot == (len(args) == 3) || (atSnapshot && rewind) {
+			return errors.New("expected either OFFSET, with an optional --rewind, or --at-snapshot")
+		}
+		var offset offsetValue
+		if !atSnapshot {
+			if err := offset.Set(args[2]); err != nil {
+				return fmt.Errorf("invalid OFFSET %q: %w", args[2], err)
 			}
-			var offset offsetValue
-			if !atSnapshot {
-				if err := offset.Set(args[2]); err != nil {
-					return fmt.Errorf("invalid OFFSET %q: %w", args[2], err)
-				}
+		}
+		return options.runGroupCall(command, args[0], buildCursorRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
+			switch {
+			case atSnapshot:
+				return group.SetCursorAtSnapshot(ctx, args[1])
+			case rewind:
+				return group.RewindCursor(ctx, args[1], uint64(offset))
+			default:
+				return advanceCursor(ctx, group, args[1], uint64(offset))
 			}
-			return options.runGroupCall(command, args[0], buildCursorRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
-				switch {
-				case atSnapshot:
-					return group.SetCursorAtSnapshot(ctx, args[1])
-				case rewind:
-					return group.RewindCursor(ctx, args[1], uint64(offset))
-				default:
-					return advanceCursor(ctx, group, args[1], uint64(offset))
-				}
-			})
-		},
+		})
 	}
 	command.Flags().BoolVar(&atSnapshot, "at-snapshot", false, "use the first offset that the latest snapshot does not cover")
 	command.Flags().BoolVar(&rewind, "rewind", false, "allow the cursor to move to a lower offset")
@@ -79,13 +71,6 @@ func advanceCursor(ctx context.Context, group *client.Group, name string, offset
 	return status, err
 }
 
-func newCursorDeleteCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "delete GROUP NAME",
-		Short: "Delete a cursor",
-		Args:  requireArgs(2, 2),
-		RunE: options.withGroupCall(buildCursorRows, func(ctx context.Context, group *client.Group, args []string) (*api.GroupStatus, error) {
-			return group.DeleteCursor(ctx, args[1])
-		}),
-	}
+func deleteCursor(ctx context.Context, group *client.Group, args []string) (*api.GroupStatus, error) {
+	return group.DeleteCursor(ctx, args[1])
 }

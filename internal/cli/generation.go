@@ -31,18 +31,13 @@ func addGenerationFlag(command *cobra.Command, number **uint64, usage string) {
 // newDirectoryCommand returns a command whose only argument is a backup directory.
 func newDirectoryCommand(name, short, generationUsage string, run func(command *cobra.Command, directory *backup.Directory, number *uint64) error) *cobra.Command {
 	var number *uint64
-	command := &cobra.Command{
-		Use:   name + " DIR",
-		Short: short,
-		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			directory, err := backup.NewDirectory(vfs.Default, args[0])
-			if err != nil {
-				return err
-			}
-			return run(command, directory, number)
-		},
-	}
+	command := newSimpleCommand(name+" DIR", short, func(command *cobra.Command, args []string) error {
+		directory, err := backup.NewDirectory(vfs.Default, args[0])
+		if err != nil {
+			return err
+		}
+		return run(command, directory, number)
+	})
 	addGenerationFlag(command, &number, generationUsage)
 	return command
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -26,7 +25,7 @@ func newGroupCommand(options *globalOptions) *cobra.Command {
 		newGroupWatchCommand(options),
 		newGroupStatusCommand(options),
 		newGroupSetCommand(options),
-		newMoveLeaderCommand(options),
+		newSimpleCommand("move-leader NAME TO_ADDRESS", "Make another replica the leader; balancing leaves the group alone for an hour", options.withGroup(moveLeader)),
 		newMoveReplicaCommand(options),
 		newGroupDeleteCommand(options),
 		newGroupFenceCommand(options),
@@ -58,38 +57,34 @@ func convertRoute(route *api.Route) map[string]any {
 
 func newGroupCreateCommand(options *globalOptions) *cobra.Command {
 	var creation client.CreateOptions
-	command := &cobra.Command{
-		Use:   "create NAME...",
-		Short: "Create groups; an existing group is left as it is",
-		Args:  requireArgs(1, math.MaxInt),
-		RunE: func(command *cobra.Command, names []string) error {
-			if err := cmp.Or(validateGroupNames(names), validateReplicaCount(creation.ReplicaCount)); err != nil {
+	command := newCommand("create NAME...", "Create groups; an existing group is left as it is")
+	command.RunE = func(command *cobra.Command, names []string) error {
+		if err := cmp.Or(validateGroupNames(names), validateReplicaCount(creation.ReplicaCount)); err != nil {
+			return err
+		}
+		if !command.Flags().Changed("replicas") {
+			creation.ReplicaCount = 0
+		}
+		return options.runClient(command, func(ctx context.Context, s *session) error {
+			groups, err := s.client.CreateGroupsWith(ctx, names, creation)
+			if err != nil {
 				return err
 			}
-			if !command.Flags().Changed("replicas") {
-				creation.ReplicaCount = 0
-			}
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				groups, err := s.client.CreateGroupsWith(ctx, names, creation)
+			for _, group := range groups {
+				route, note := group.GetRoute(), ""
+				if creation.ReplicaCount != 0 && int(route.ReplicaCount) > creation.ReplicaCount {
+					note = fmt.Sprintf(" and keeps its %d replicas", route.ReplicaCount)
+				}
+				if err := checkCreatedPlacement(ctx, group, creation.Placement); err != nil {
+					return err
+				}
+				err := s.print(convertRoute(route), "group %s (ID %d) is on %s%s", group.Name(), group.ID(), strings.Join(route.GetReplicas(), ","), note)
 				if err != nil {
 					return err
 				}
-				for _, group := range groups {
-					route, note := group.GetRoute(), ""
-					if creation.ReplicaCount != 0 && int(route.ReplicaCount) > creation.ReplicaCount {
-						note = fmt.Sprintf(" and keeps its %d replicas", route.ReplicaCount)
-					}
-					if err := checkCreatedPlacement(ctx, group, creation.Placement); err != nil {
-						return err
-					}
-					err := s.print(convertRoute(route), "group %s (ID %d) is on %s%s", group.Name(), group.ID(), strings.Join(route.GetReplicas(), ","), note)
-					if err != nil {
-						return err
-					}
-				}
-				return nil
-			})
-		},
+			}
+			return nil
+		})
 	}
 	command.Flags().IntVar(&creation.ReplicaCount, "replicas", 3, "3 or 5; an existing group with fewer is an error")
 	command.Flags().StringVar(&creation.Like, "like", "", "use the nodes of this `group`, and by default its placement")
@@ -119,18 +114,14 @@ func checkCreatedPlacement(ctx context.Context, group *client.Group, expected *a
 
 func newGroupListCommand(options *globalOptions) *cobra.Command {
 	var prefix string
-	command := &cobra.Command{
-		Use:   "list",
-		Short: "List groups by name",
-		Args:  cobra.NoArgs,
-		RunE: options.withClient(func(ctx context.Context, s *session, _ []string) error {
-			routes, err := s.client.ListGroups(ctx, prefix)
-			if err != nil {
-				return err
-			}
-			return printRoutes(s, routes)
-		}),
-	}
+	command := newCommand("list", "List groups by name")
+	command.RunE = options.withClient(func(ctx context.Context, s *session, _ []string) error {
+		routes, err := s.client.ListGroups(ctx, prefix)
+		if err != nil {
+			return err
+		}
+		return printRoutes(s, routes)
+	})
 	command.Flags().StringVar(&prefix, "prefix", "", "list only the groups whose name starts with this")
 	return command
 }
@@ -188,7 +179,7 @@ func (o *globalOptions) runGroupCall(command *cobra.Command, name string, buildR
 }
 
 // withGroupCall returns the RunE of a command that is one runGroupCall on the group of its first argument.
-func (o *globalOptions) withGroupCall(buildRows func(*api.GroupStatus) [][]any, call func(context.Context, *client.Group, []string) (*api.GroupStatus, error)) func(*cobra.Command, []string) error {
+func (o *globalOptions) withGroupCall(buildRows func(*api.GroupStatus) [][]any, call func(context.Context, *client.Group, []string) (*api.GroupStatus, error)) runFunc {
 	return func(command *cobra.Command, args []string) error {
 		return o.runGroupCall(command, args[0], buildRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
 			return call(ctx, group, args)
@@ -228,42 +219,30 @@ func buildGroupRows(status *api.GroupStatus) [][]any {
 
 func newGroupStatusCommand(options *globalOptions) *cobra.Command {
 	var readOptions client.ReadOptions
-	command := &cobra.Command{
-		Use:   "status NAME",
-		Short: "Show a group's offsets, size, replicas and settings",
-		Args:  requireArgs(1, 1),
-		RunE: options.withGroupCall(buildGroupRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
-			return group.GetStatus(ctx, readOptions)
-		}),
-	}
+	command := newCommand("status NAME", "Show a group's offsets, size, replicas and settings")
+	command.RunE = options.withGroupCall(buildGroupRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
+		return group.GetStatus(ctx, readOptions)
+	})
 	addConsistencyFlag(command.Flags(), &readOptions.Follower)
 	return command
 }
 
 func newGroupFenceCommand(options *globalOptions) *cobra.Command {
 	var epoch uint64
-	command := &cobra.Command{
-		Use:   "fence NAME",
-		Short: "Raise the writer epoch, so that appends with an older epoch are refused",
-		Args:  requireArgs(1, 1),
-		RunE: options.withGroupCall(buildGroupRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
-			return group.Fence(ctx, epoch)
-		}),
-	}
+	command := newCommand("fence NAME", "Raise the writer epoch, so that appends with an older epoch are refused")
+	command.RunE = options.withGroupCall(buildGroupRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
+		return group.Fence(ctx, epoch)
+	})
 	command.Flags().Uint64Var(&epoch, "epoch", 0, "the new epoch (default: the current one plus 1)")
 	return command
 }
 
 func newGroupSealCommand(options *globalOptions) *cobra.Command {
 	var epoch uint64
-	command := &cobra.Command{
-		Use:   "seal NAME",
-		Short: "End a group's log permanently; it stays readable",
-		Args:  requireArgs(1, 1),
-		RunE: options.withGroupCall(buildGroupRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
-			return group.Seal(ctx, epoch)
-		}),
-	}
+	command := newCommand("seal NAME", "End a group's log permanently; it stays readable")
+	command.RunE = options.withGroupCall(buildGroupRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
+		return group.Seal(ctx, epoch)
+	})
 	addEpochFlag(command.Flags(), &epoch)
 	return command
 }

@@ -98,36 +98,33 @@ func newGroupSetCommand(options *globalOptions) *cobra.Command {
 		placement    *api.Placement
 		retention    retentionFlags
 	)
-	command := &cobra.Command{
-		Use:   "set {NAME... | --prefix P}",
-		Short: "Change the replica count, placement or retention of groups",
-		Long:  "Change the replica count, placement or retention of groups. The retention flags replace the whole policy.",
-		RunE: func(command *cobra.Command, names []string) error {
-			policy, err := retention.buildPolicy()
-			if err == nil && command.Flags().Changed("replicas") {
-				err = validateReplicaCount(replicaCount)
-			} else if err == nil && policy == nil && placement == nil {
-				err = errors.New("nothing to set, expected --replicas, --placement, --keep-all, --cluster-default or a retention limit")
-			}
+	command := newCommand("set {NAME... | --prefix P}", "Change the replica count, placement or retention of groups")
+	command.Long = "Change the replica count, placement or retention of groups. The retention flags replace the whole policy."
+	command.RunE = func(command *cobra.Command, names []string) error {
+		policy, err := retention.buildPolicy()
+		if err == nil && command.Flags().Changed("replicas") {
+			err = validateReplicaCount(replicaCount)
+		} else if err == nil && policy == nil && placement == nil {
+			err = errors.New("nothing to set, expected --replicas, --placement, --keep-all, --cluster-default or a retention limit")
+		}
+		if err != nil {
+			return err
+		}
+		if len(names) == 1 {
+			return options.runGroupCall(command, names[0], buildGroupRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
+				return applySettings(ctx, group, replicaCount, placement, policy)
+			})
+		}
+		return options.runClient(command, func(ctx context.Context, s *session) error {
+			groups, err := selector.openGroups(ctx, s, names)
 			if err != nil {
 				return err
 			}
-			if len(names) == 1 {
-				return options.runGroupCall(command, names[0], buildGroupRows, func(ctx context.Context, group *client.Group) (*api.GroupStatus, error) {
-					return applySettings(ctx, group, replicaCount, placement, policy)
-				})
-			}
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				groups, err := selector.openGroups(ctx, s, names)
-				if err != nil {
-					return err
-				}
-				return changeGroups(ctx, s, groups, func(group *client.Group) (any, string, error) {
-					status, err := applySettings(ctx, group, replicaCount, placement, policy)
-					return status, fmt.Sprintf("group %s has %d replicas; retention: %s", group.Name(), len(status.GetReplicas()), formatGroupRetention(status)), err
-				})
+			return changeGroups(ctx, s, groups, func(group *client.Group) (any, string, error) {
+				status, err := applySettings(ctx, group, replicaCount, placement, policy)
+				return status, fmt.Sprintf("group %s has %d replicas; retention: %s", group.Name(), len(status.GetReplicas()), formatGroupRetention(status)), err
 			})
-		},
+		})
 	}
 	selector.addFlags(command)
 	command.Flags().IntVar(&replicaCount, "replicas", 0, "3 or 5; replicas are added or removed in the background")
@@ -161,22 +158,19 @@ func newGroupDeleteCommand(options *globalOptions) *cobra.Command {
 		force         bool
 		expectedCount int
 	)
-	command := &cobra.Command{
-		Use:   "delete {NAME... | --prefix P --count N}",
-		Short: "Delete groups and all their records",
-		RunE: options.withClient(func(ctx context.Context, s *session, names []string) error {
-			groups, err := selector.openGroups(ctx, s, names)
-			if err != nil {
-				return err
-			}
-			if (len(names) == 0 || s.command.Flags().Changed("count")) && len(groups) != expectedCount {
-				return previewDeletion(s, groups)
-			}
-			return changeGroups(ctx, s, groups, func(group *client.Group) (any, string, error) {
-				return buildDeletionResult(group, true), fmt.Sprintf("deleted group %s (ID %d)", group.Name(), group.ID()), group.Delete(ctx, force)
-			})
-		}),
-	}
+	command := newCommand("delete {NAME... | --prefix P --count N}", "Delete groups and all their records")
+	command.RunE = options.withClient(func(ctx context.Context, s *session, names []string) error {
+		groups, err := selector.openGroups(ctx, s, names)
+		if err != nil {
+			return err
+		}
+		if (len(names) == 0 || s.command.Flags().Changed("count")) && len(groups) != expectedCount {
+			return previewDeletion(s, groups)
+		}
+		return changeGroups(ctx, s, groups, func(group *client.Group) (any, string, error) {
+			return buildDeletionResult(group, true), fmt.Sprintf("deleted group %s (ID %d)", group.Name(), group.ID()), group.Delete(ctx, force)
+		})
+	})
 	selector.addFlags(command)
 	command.Flags().IntVar(&expectedCount, "count", 0, "the expected number of groups; without it --prefix only lists them")
 	ignoreEnvironment(command.Flags(), "count")

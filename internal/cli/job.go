@@ -17,16 +17,13 @@ import (
 
 func newJobCommand(options *globalOptions) *cobra.Command {
 	newStateCommand := func(name, short string, state api.JobState) *cobra.Command {
-		return &cobra.Command{
-			Use: name + " ID", Short: short, Args: requireArgs(1, 1),
-			RunE: func(command *cobra.Command, args []string) error {
-				return options.runSetJob(command, &api.SetJobRequest{JobId: args[0], State: &state})
-			},
-		}
+		return newSimpleCommand(name+" ID", short, func(command *cobra.Command, args []string) error {
+			return options.runSetJob(command, &api.SetJobRequest{JobId: args[0], State: &state})
+		})
 	}
 	return newParentCommand("job", "Show and steer import jobs, by their --job-id",
-		&cobra.Command{Use: "list", Short: "List the jobs, the latest first", Args: cobra.NoArgs, RunE: options.withClient(printJobs)},
-		&cobra.Command{Use: "status ID", Short: "Show a job's settings and progress", Args: requireArgs(1, 1), RunE: options.withClient(printJob)},
+		newSimpleCommand("list", "List the jobs, the latest first", options.withClient(printJobs)),
+		newSimpleCommand("status ID", "Show a job's settings and progress", options.withClient(printJob)),
 		newStateCommand("pause", "Make a job's importers wait", api.JobState_JOB_STATE_PAUSED),
 		newStateCommand("resume", "Accept the records of a paused or cancelled job again", api.JobState_JOB_STATE_RUNNING),
 		newStateCommand("cancel", "Make a job's importers fail; its saved records stay", api.JobState_JOB_STATE_CANCELLED),
@@ -37,26 +34,22 @@ func newJobCommand(options *globalOptions) *cobra.Command {
 func newJobSetCommand(options *globalOptions) *cobra.Command {
 	var weight uint32
 	var rateMiB rateValue
-	command := &cobra.Command{
-		Use:   "set ID [--weight N] [--rate R]",
-		Short: "Change a job's weight or rate, also before it starts",
-		Args:  requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			request := &api.SetJobRequest{JobId: args[0]}
-			if command.Flags().Changed("weight") {
-				request.Weight = &weight
+	command := newCommand("set ID [--weight N] [--rate R]", "Change a job's weight or rate, also before it starts")
+	command.RunE = func(command *cobra.Command, args []string) error {
+		request := &api.SetJobRequest{JobId: args[0]}
+		if command.Flags().Changed("weight") {
+			request.Weight = &weight
+		}
+		if command.Flags().Changed("rate") {
+			bytesPerSecond, err := rateMiB.getBytesPerSecond()
+			if err != nil {
+				return err
 			}
-			if command.Flags().Changed("rate") {
-				bytesPerSecond, err := rateMiB.getBytesPerSecond()
-				if err != nil {
-					return err
-				}
-				request.MaxBytesPerSecond = new(uint64(bytesPerSecond))
-			} else if request.Weight == nil {
-				return errors.New("nothing to set, expected --weight or --rate")
-			}
-			return options.runSetJob(command, request)
-		},
+			request.MaxBytesPerSecond = new(uint64(bytesPerSecond))
+		} else if request.Weight == nil {
+			return errors.New("nothing to set, expected --weight or --rate")
+		}
+		return options.runSetJob(command, request)
 	}
 	command.Flags().Uint32Var(&weight, "weight", 0, fmt.Sprintf("the job's share of the uploads beside other jobs, from 1 (the default) to %d", api.MaxJobWeight))
 	command.Flags().Var(&rateMiB, "rate", "limit for all of the job's importers together: MiB/s, or a size per second such as 500KiB (0: none)")

@@ -16,7 +16,8 @@ import (
 
 func newMaintenanceCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("maintenance", "Reserve a zone, a host or a set of nodes for a restart",
-		newMaintenanceBeginCommand(options), newMaintenanceEndCommand(options), newMaintenanceListCommand(options))
+		newMaintenanceBeginCommand(options), newMaintenanceEndCommand(options),
+		newSimpleCommand("list", "List the reserved nodes", options.withClusterStatus(printReservedNodes)))
 }
 
 // addNodeSetFlags defines the flags that select nodes instead of the command's arguments.
@@ -34,40 +35,37 @@ func newMaintenanceBeginCommand(options *globalOptions) *cobra.Command {
 		ttl   time.Duration
 		wait  bool
 	)
-	command := &cobra.Command{
-		Use:   "begin (--zone ZONE | --host HOST | ADDRESS...) --ttl DURATION",
-		Short: "Reserve nodes, and exit with 0 once all of them may stop together",
-		Long: "Check that every group keeps a healthy majority without these nodes and those that are reserved already, reserve them,\n" +
-			"and move their leaderships. Until the TTL ends they lead no group, and their replicas are not rebuilt elsewhere.\n" +
-			"Repeating the command repeats the check, and restarts the TTL.",
-		RunE: options.withClient(func(ctx context.Context, s *session, addresses []string) error {
-			if nodes.Addresses = addresses; wait {
-				s.disableDefaultTimeout()
+	command := newCommand("begin (--zone ZONE | --host HOST | ADDRESS...) --ttl DURATION", "Reserve nodes, and exit with 0 once all of them may stop together")
+	command.Long = "Check that every group keeps a healthy majority without these nodes and those that are reserved already, reserve them,\n" +
+		"and move their leaderships. Until the TTL ends they lead no group, and their replicas are not rebuilt elsewhere.\n" +
+		"Repeating the command repeats the check, and restarts the TTL."
+	command.RunE = options.withClient(func(ctx context.Context, s *session, addresses []string) error {
+		if nodes.Addresses = addresses; wait {
+			s.disableDefaultTimeout()
+		}
+		var reserved []*api.NodeStatus
+		var refusal error
+		err := pollUntil(ctx, func() (_ bool, err error) {
+			if reserved, err = s.client.BeginMaintenance(ctx, nodes, ttl); !wait || api.GetCode(err) != api.Code_CODE_CONFLICT {
+				return true, err
 			}
-			var reserved []*api.NodeStatus
-			var refusal error
-			err := pollUntil(ctx, func() (_ bool, err error) {
-				if reserved, err = s.client.BeginMaintenance(ctx, nodes, ttl); !wait || api.GetCode(err) != api.Code_CODE_CONFLICT {
-					return true, err
-				}
-				if refusal == nil {
-					_, _ = fmt.Fprintln(s.command.ErrOrStderr(), "waiting:", escapeText(err.Error())) // It is only progress.
-				}
-				refusal = err
-				return false, nil
-			})
-			if err != nil && ctx.Err() != nil {
-				return cmp.Or(refusal, err)
-			} else if err != nil {
-				return err
+			if refusal == nil {
+				_, _ = fmt.Fprintln(s.command.ErrOrStderr(), "waiting:", escapeText(err.Error())) // It is only progress.
 			}
-			s.watchdog.reportProgress()
-			if reserved, err = s.client.WaitForHandover(ctx, reserved); err != nil {
-				return err
-			}
-			return printMaintenance(s, reserved)
-		}),
-	}
+			refusal = err
+			return false, nil
+		})
+		if err != nil && ctx.Err() != nil {
+			return cmp.Or(refusal, err)
+		} else if err != nil {
+			return err
+		}
+		s.watchdog.reportProgress()
+		if reserved, err = s.client.WaitForHandover(ctx, reserved); err != nil {
+			return err
+		}
+		return printMaintenance(s, reserved)
+	})
 	addNodeSetFlags(command, &nodes)
 	command.Flags().DurationVar(&ttl, "ttl", 0, "end the reservation after this long, at most 24h (required)")
 	command.Flags().BoolVar(&wait, "wait", false, "wait until the nodes are safe to stop, instead of failing")
@@ -77,33 +75,21 @@ func newMaintenanceBeginCommand(options *globalOptions) *cobra.Command {
 
 func newMaintenanceEndCommand(options *globalOptions) *cobra.Command {
 	var nodes client.NodeSet
-	command := &cobra.Command{
-		Use:   "end (--zone ZONE | --host HOST | ADDRESS...)",
-		Short: "End a reservation, so that the nodes lead groups again and others can be reserved",
-		RunE: options.withClient(func(ctx context.Context, s *session, addresses []string) error {
-			nodes.Addresses = addresses
-			released, err := s.client.EndMaintenance(ctx, nodes)
-			if err != nil {
-				return err
-			}
-			return printMaintenance(s, released)
-		}),
-	}
+	command := newCommand("end (--zone ZONE | --host HOST | ADDRESS...)", "End a reservation, so that the nodes lead groups again and others can be reserved")
+	command.RunE = options.withClient(func(ctx context.Context, s *session, addresses []string) error {
+		nodes.Addresses = addresses
+		released, err := s.client.EndMaintenance(ctx, nodes)
+		if err != nil {
+			return err
+		}
+		return printMaintenance(s, released)
+	})
 	addNodeSetFlags(command, &nodes)
 	return command
 }
 
-func newMaintenanceListCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "list",
-		Short: "List the reserved nodes",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return options.runOnClusterStatus(command, func(s *session, status *api.ClusterStatus) error {
-				return printMaintenance(s, slices.DeleteFunc(status.Nodes, func(node *api.NodeStatus) bool { return !node.IsUnderMaintenance() }))
-			})
-		},
-	}
+func printReservedNodes(s *session, status *api.ClusterStatus) error {
+	return printMaintenance(s, slices.DeleteFunc(status.Nodes, func(node *api.NodeStatus) bool { return !node.IsUnderMaintenance() }))
 }
 
 func printMaintenance(s *session, nodes []*api.NodeStatus) error {

@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"strings"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,10 +17,10 @@ import (
 
 func newNodeCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("node", "List and maintain nodes",
-		newNodeListCommand(options),
-		newNodeStatusCommand(options),
-		newNodeDrainCommand(options),
-		newNodeUndrainCommand(options),
+		newSimpleCommand("list", "List the nodes", options.withClusterStatus(printNodes)),
+		newSimpleCommand("status [ADDRESS]", "Ask one node (default: the first --addr) about itself; needs no quorum", options.printNodeStatus),
+		newSimpleCommand("drain ADDRESS", "Move every leadership off a node, which keeps its replicas", options.withClient(drainNode)),
+		newSimpleCommand("undrain ADDRESS", "Let a drained node lead groups again", options.withClient(undrainNode)),
 		newNodeDecommissionCommand(options),
 		newNodeMarkLostCommand(options),
 		newSafeToStopCommand(options),
@@ -71,137 +71,100 @@ func buildNodeRows(nodes ...*api.NodeStatus) [][]any {
 	return rows
 }
 
-func newNodeListCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "list",
-		Short: "List the nodes",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return options.runOnClusterStatus(command, func(s *session, status *api.ClusterStatus) error {
-				return s.printTable(map[string]any{"nodes": convertMessage(status)["nodes"]}, buildNodeRows(status.GetNodes()...))
-			})
-		},
-	}
+func printNodes(s *session, status *api.ClusterStatus) error {
+	return s.printTable(map[string]any{"nodes": convertMessage(status)["nodes"]}, buildNodeRows(status.GetNodes()...))
 }
 
-func newNodeStatusCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "status [ADDRESS]",
-		Short: "Ask one node (default: the first --addr) about itself; needs no quorum",
-		Args:  requireArgs(0, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			if len(args) == 1 {
-				options.addresses = args
-			}
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				status, err := s.client.GetNodeStatus(ctx, options.addresses[0])
-				if err != nil {
-					return err
-				}
-				return s.printTable(status, buildNodeRows(status))
-			})
-		},
+// printNode prints the result of a call that returns one node's status.
+func (s *session) printNode(status *api.NodeStatus, err error) error {
+	if err != nil {
+		return err
 	}
+	return s.printTable(status, buildNodeRows(status))
 }
 
-func newNodeDrainCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "drain ADDRESS",
-		Short: "Move every leadership off a node, which keeps its replicas",
-		Args:  requireArgs(1, 1),
-		RunE: options.withClient(func(ctx context.Context, s *session, args []string) error {
-			status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_DRAINING)
-			if err == nil && !isDown(status) {
-				status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetLeaderCount, func(node *api.NodeStatus) bool {
-					return (node.GetLive() && !node.GetDrainPending() && node.GetLeaderCount() == 0) || isDown(node)
-				})
-			}
-			if err != nil {
-				return fmt.Errorf("drain %s: %w", args[0], err)
-			}
-			return s.printTable(status, buildNodeRows(status))
-		}),
+func (o *globalOptions) printNodeStatus(command *cobra.Command, args []string) error {
+	if len(args) == 1 {
+		o.addresses = args
 	}
+	return o.runClient(command, func(ctx context.Context, s *session) error {
+		return s.printNode(s.client.GetNodeStatus(ctx, o.addresses[0]))
+	})
 }
 
-func newNodeUndrainCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "undrain ADDRESS",
-		Short: "Let a drained node lead groups again",
-		Args:  requireArgs(1, 1),
-		RunE: options.withClient(func(ctx context.Context, s *session, args []string) error {
-			status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_ACTIVE)
-			if err != nil {
-				return err
-			}
-			return s.printTable(status, buildNodeRows(status))
-		}),
+func drainNode(ctx context.Context, s *session, args []string) error {
+	status, err := s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_DRAINING)
+	if err == nil && !isDown(status) {
+		status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetLeaderCount, func(node *api.NodeStatus) bool {
+			return (node.GetLive() && !node.GetDrainPending() && node.GetLeaderCount() == 0) || isDown(node)
+		})
 	}
+	if err != nil {
+		return fmt.Errorf("drain %s: %w", args[0], err)
+	}
+	return s.printTable(status, buildNodeRows(status))
+}
+
+func undrainNode(ctx context.Context, s *session, args []string) error {
+	return s.printNode(s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_ACTIVE))
 }
 
 func newNodeMarkLostCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "mark-lost ADDRESS...",
-		Short: "Declare that dead nodes will not return, so that no group waits for them",
-		Long: "Declare that dead nodes will not return. No rebooted node waits for them, their replicas are replaced at once,\n" +
-			"and their groups can be recovered. It needs no meta group.\n\n" +
-			"If another node's disk was restored from an image, this can lose acknowledged records and reuse their offsets.\n" +
-			"Then start every other node first, and never start the lost ones again.",
-		Args: requireArgs(1, math.MaxInt),
-		RunE: options.withClient(func(ctx context.Context, s *session, addresses []string) error {
-			// The meta group may wait for all of them, so the catalog comes last. Earlier releases lack the first call.
-			omissions := map[string]*api.OmitLostNodeResponse{}
-			for _, address := range addresses {
-				response, err := s.client.OmitLostNode(ctx, address)
-				if err != nil && api.GetCode(err) != api.Code_CODE_UPGRADE_REQUIRED {
-					return err
-				}
-				if waiting := response.GetWaitingAddresses(); len(waiting) > 0 {
-					description, nextStep := api.ExplainUnconfirmedCause(api.UnconfirmedAfterLostWrites, address)
-					fmt.Fprintf(s.command.ErrOrStderr(), "%s %s. %s\n", strings.Join(waiting, ", "), description, nextStep)
-				}
-				omissions[address] = response
-				s.watchdog.reportProgress()
+	command := newCommand("mark-lost ADDRESS...", "Declare that dead nodes will not return, so that no group waits for them")
+	command.Long = "Declare that dead nodes will not return. No rebooted node waits for them, their replicas are replaced at once,\n" +
+		"and their groups can be recovered. It needs no meta group.\n\n" +
+		"If another node's disk was restored from an image, this can lose acknowledged records and reuse their offsets.\n" +
+		"Then start every other node first, and never start the lost ones again."
+	command.RunE = options.withClient(func(ctx context.Context, s *session, addresses []string) error {
+		// The meta group may wait for all of them, so the catalog comes last. Earlier releases lack the first call.
+		omissions := map[string]*api.OmitLostNodeResponse{}
+		for _, address := range addresses {
+			response, err := s.client.OmitLostNode(ctx, address)
+			if err != nil && api.GetCode(err) != api.Code_CODE_UPGRADE_REQUIRED {
+				return err
 			}
-			for _, address := range addresses {
-				status, err := s.client.SetNodeState(ctx, address, api.NodeState_NODE_STATE_LOST)
-				switch omission := omissions[address]; {
-				case err != nil && omission.GetNode() == nil:
-					return err
-				case api.GetCode(err) == api.Code_CODE_CONFLICT && omission.GetIsReplaced():
-					status = omission.Node // The refusal concerns the new store.
-				case err != nil:
-					return fmt.Errorf("the running nodes know that %s is lost, but the catalog does not; follow `sidelog status`, and repeat this command: %w", address, err)
-				}
-				if err := s.printTable(status, buildNodeRows(status)); err != nil {
-					return err
-				}
+			if waiting := response.GetWaitingAddresses(); len(waiting) > 0 {
+				description, nextStep := api.ExplainUnconfirmedCause(api.UnconfirmedAfterLostWrites, address)
+				fmt.Fprintf(s.command.ErrOrStderr(), "%s %s. %s\n", strings.Join(waiting, ", "), description, nextStep)
 			}
-			return nil
-		}),
-	}
+			omissions[address] = response
+			s.watchdog.reportProgress()
+		}
+		for _, address := range addresses {
+			status, err := s.client.SetNodeState(ctx, address, api.NodeState_NODE_STATE_LOST)
+			switch omission := omissions[address]; {
+			case err != nil && omission.GetNode() == nil:
+				return err
+			case api.GetCode(err) == api.Code_CODE_CONFLICT && omission.GetIsReplaced():
+				status = omission.Node // The refusal concerns the new store.
+			case err != nil:
+				return fmt.Errorf("the running nodes know that %s is lost, but the catalog does not; follow `sidelog status`, and repeat this command: %w", address, err)
+			}
+			if err := s.printTable(status, buildNodeRows(status)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return command
 }
 
 func newNodeDecommissionCommand(options *globalOptions) *cobra.Command {
 	var wait, removeZone bool
-	command := &cobra.Command{
-		Use:   "decommission ADDRESS",
-		Short: "Move every replica off a node, live or dead, and retire it",
-		Args:  requireArgs(1, 1),
-		RunE: options.withClient(func(ctx context.Context, s *session, args []string) error {
-			status, err := s.client.DecommissionNode(ctx, args[0], removeZone)
-			if err == nil && wait {
-				s.disableDefaultTimeout()
-				status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetReplicaCount, func(node *api.NodeStatus) bool {
-					return node.GetState() == api.NodeState_NODE_STATE_DECOMMISSIONED
-				})
-			}
-			if err != nil {
-				return fmt.Errorf("decommission %s: %w", args[0], err)
-			}
-			return s.printTable(status, buildNodeRows(status))
-		}),
-	}
+	command := newCommand("decommission ADDRESS", "Move every replica off a node, live or dead, and retire it")
+	command.RunE = options.withClient(func(ctx context.Context, s *session, args []string) error {
+		status, err := s.client.DecommissionNode(ctx, args[0], removeZone)
+		if err == nil && wait {
+			s.disableDefaultTimeout()
+			status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetReplicaCount, func(node *api.NodeStatus) bool {
+				return node.GetState() == api.NodeState_NODE_STATE_DECOMMISSIONED
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("decommission %s: %w", args[0], err)
+		}
+		return s.printTable(status, buildNodeRows(status))
+	})
 	command.Flags().BoolVar(&wait, "wait", false, "wait until the node is decommissioned")
 	command.Flags().BoolVar(&removeZone, "remove-zone", false, "confirm that it is the last node of its zone")
 	return command
@@ -248,29 +211,25 @@ func waitForNode(ctx context.Context, s *session, node *api.NodeStatus,
 
 func newSafeToStopCommand(options *globalOptions) *cobra.Command {
 	var wait bool
-	command := &cobra.Command{
-		Use:   "safe-to-stop ADDRESS",
-		Short: "Exit with 0 if every group keeps a healthy majority without the node and those under maintenance",
-		Args:  requireArgs(1, 1),
-		RunE: options.withClient(func(ctx context.Context, s *session, args []string) error {
-			var response *api.CheckSafeToStopResponse
-			err := pollUntil(ctx, func() (bool, error) {
-				latest, err := s.client.CheckSafeToStop(ctx, args[0])
-				response = cmp.Or(latest, response)
-				return response.GetSafe() || !wait, err
-			})
-			if response == nil {
-				return err
-			}
-			if response.GetSafe() {
-				return s.print(response, "%s is safe to stop", args[0])
-			}
-			if s.json {
-				_ = printJSON(s.command.OutOrStdout(), response) // The command fails in any case.
-			}
-			return fmt.Errorf("%s is not safe to stop: %s", args[0], response.GetReason())
-		}),
-	}
+	command := newCommand("safe-to-stop ADDRESS", "Exit with 0 if every group keeps a healthy majority without the node and those under maintenance")
+	command.RunE = options.withClient(func(ctx context.Context, s *session, args []string) error {
+		var response *api.CheckSafeToStopResponse
+		err := pollUntil(ctx, func() (bool, error) {
+			latest, err := s.client.CheckSafeToStop(ctx, args[0])
+			response = cmp.Or(latest, response)
+			return response.GetSafe() || !wait, err
+		})
+		if response == nil {
+			return err
+		}
+		if response.GetSafe() {
+			return s.print(response, "%s is safe to stop", args[0])
+		}
+		if s.json {
+			_ = printJSON(s.command.OutOrStdout(), response) // The command fails in any case.
+		}
+		return fmt.Errorf("%s is not safe to stop: %s", args[0], response.GetReason())
+	})
 	command.Flags().BoolVar(&wait, "wait", false, "wait up to --timeout for it to become safe")
 	return command
 }

@@ -26,27 +26,23 @@ type readFlags struct {
 
 func newReadCommand(options *globalOptions) *cobra.Command {
 	var flags readFlags
-	command := &cobra.Command{
-		Use:   "read GROUP [--from N | --from-time TIME]",
-		Short: "Read or follow a group's records",
-		Long: "Print each record's bytes and a line feed, up to the end that the log had at the start.\n" +
-			"On a terminal, control characters are escaped and side files are only described.",
-		Args: requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			if flags.raw && (options.json || flags.noData || flags.outputDirectory != "") || flags.noData && flags.outputDirectory != "" {
-				return errors.New("--raw, --no-data and --output-dir exclude each other, and --raw excludes --json")
-			}
-			if flags.link && flags.outputDirectory == "" {
-				return errors.New("--link needs --output-dir")
-			}
-			if !command.Flags().Changed("count") {
-				flags.maxCount = math.MaxUint64
-			}
-			options.isFirstAddressLocal = flags.link
-			return options.runOnGroup(command, args[0], func(ctx context.Context, s *session, group *client.Group) error {
-				return runRead(ctx, s, group, flags)
-			})
-		},
+	command := newCommand("read GROUP [--from N | --from-time TIME]", "Read or follow a group's records")
+	command.Long = "Print each record's bytes and a line feed, up to the end that the log had at the start.\n" +
+		"On a terminal, control characters are escaped and side files are only described."
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if flags.raw && (options.json || flags.noData || flags.outputDirectory != "") || flags.noData && flags.outputDirectory != "" {
+			return errors.New("--raw, --no-data and --output-dir exclude each other, and --raw excludes --json")
+		}
+		if flags.link && flags.outputDirectory == "" {
+			return errors.New("--link needs --output-dir")
+		}
+		if !command.Flags().Changed("count") {
+			flags.maxCount = math.MaxUint64
+		}
+		options.isFirstAddressLocal = flags.link
+		return options.runOnGroup(command, args[0], func(ctx context.Context, s *session, group *client.Group) error {
+			return runRead(ctx, s, group, flags)
+		})
 	}
 	addOffsetFlag(command.Flags(), &flags.fromOffset, "from", "the first offset to read (default: the oldest retained)")
 	command.Flags().Func("from-time", "start at this `time`: RFC 3339, Unix milliseconds, or a duration before now such as 15m", func(text string) (err error) {

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -37,33 +37,29 @@ func newRecoverCommand(options *globalOptions) *cobra.Command {
 }
 
 func newRecoverGroupCommand(options *globalOptions) *cobra.Command {
-	var isAll, acceptDataLoss, acceptUnverified, fillLost bool
+	var isAll bool
+	template := &api.RecoverGroupRequest{}
 	var beforeOffset uint64
-	command := &cobra.Command{
-		Use:   "group {NAME... | --all}",
-		Short: "Replace groups with what their reachable replicas and lost stores hold, under new IDs",
-		Args:  requireArgs(0, math.MaxInt),
-		RunE: func(command *cobra.Command, names []string) error {
-			template := &api.RecoverGroupRequest{AcceptDataLoss: acceptDataLoss, AcceptUnverified: acceptUnverified, FillLost: fillLost}
-			if command.Flags().Changed("before-offset") {
-				template.BeforeOffset = &beforeOffset
-			}
-			if isAll == (len(names) > 0) {
-				return errors.New("expected either NAME... or --all")
-			}
-			if template.BeforeOffset != nil && len(names) != 1 {
-				return errors.New("--before-offset needs exactly one NAME")
-			}
-			if err := validateGroupNames(names); err != nil {
-				return err
-			}
-			return options.runClient(command, func(ctx context.Context, s *session) error { return recoverGroups(ctx, s, template, names) })
-		},
+	command := newCommand("group {NAME... | --all}", "Replace groups with what their reachable replicas and lost stores hold, under new IDs")
+	command.RunE = func(command *cobra.Command, names []string) error {
+		if command.Flags().Changed("before-offset") {
+			template.BeforeOffset = &beforeOffset
+		}
+		if isAll == (len(names) > 0) {
+			return errors.New("expected either NAME... or --all")
+		}
+		if template.BeforeOffset != nil && len(names) != 1 {
+			return errors.New("--before-offset needs exactly one NAME")
+		}
+		if err := validateGroupNames(names); err != nil {
+			return err
+		}
+		return options.runClient(command, func(ctx context.Context, s *session) error { return recoverGroups(ctx, s, template, names) })
 	}
 	command.Flags().BoolVar(&isAll, "all", false, "recover every group that has no working majority")
-	command.Flags().BoolVar(&acceptDataLoss, acceptDataLossFlag, false, "perform the recovery; without it the command only shows what would be kept")
-	command.Flags().BoolVar(&fillLost, "fill-lost", false, "put an empty record at the offset of each record that has no intact copy, and keep the later ones")
-	command.Flags().BoolVar(&acceptUnverified, "accept-unverified", false, "continue although a leader may have overwritten some of the intact records")
+	command.Flags().BoolVar(&template.AcceptDataLoss, acceptDataLossFlag, false, "perform the recovery; without it the command only shows what would be kept")
+	command.Flags().BoolVar(&template.FillLost, "fill-lost", false, "put an empty record at the offset of each record that has no intact copy, and keep the later ones")
+	command.Flags().BoolVar(&template.AcceptUnverified, "accept-unverified", false, "continue although a leader may have overwritten some of the intact records")
 	command.Flags().Uint64Var(&beforeOffset, "before-offset", 0, "keep only the records below this `offset`, such as that of a damaged one")
 	return command
 }
@@ -75,15 +71,12 @@ func recoverGroups(ctx context.Context, s *session, template *api.RecoverGroupRe
 	if err != nil {
 		return fmt.Errorf("list the groups (if the meta group is lost, run 'sidelog recover meta' first): %w", err)
 	}
-	groupIDs := map[string]uint64{}
+	groupIDs, isAll := map[string]uint64{}, len(names) == 0
 	for _, route := range routes {
 		groupIDs[route.GetGroup()] = route.GetGroupId()
 	}
-	isAll := len(names) == 0
 	if isAll {
-		for _, route := range routes {
-			names = append(names, route.GetGroup())
-		}
+		names = slices.Collect(maps.Keys(groupIDs))
 	}
 	s.disableDefaultTimeout() // Copying a log reports no progress.
 	var (
@@ -238,28 +231,24 @@ func checkCopiesRemain(ctx context.Context, s *session, routes []*api.Route) err
 
 func newRecoverMetaCommand(options *globalOptions) *cobra.Command {
 	request := &api.RecoverMetaRequest{}
-	command := &cobra.Command{
-		Use:   "meta",
-		Short: "Rebuild the meta group from the replicas on the reachable nodes",
-		Args:  cobra.NoArgs,
-		RunE: options.withClient(func(ctx context.Context, s *session, _ []string) error {
-			// The preview times out if no node answers. Reading the lost stores reports no progress.
-			response, err := s.client.RecoverMeta(ctx, &api.RecoverMetaRequest{})
-			if err == nil && request.AcceptDataLoss {
-				s.disableDefaultTimeout()
-				response, err = s.client.RecoverMeta(ctx, request)
-			}
-			if err != nil {
-				return err
-			}
-			action, result := "would rebuild the meta group", errMetaPreview
-			if request.AcceptDataLoss {
-				action, result = fmt.Sprintf("rebuilt the meta group as generation %d", response.Generation), nil
-			}
-			return cmp.Or(s.print(response, "%s from %s (unreachable: %s); the default retention and the nodes' drain and decommission states are reset",
-				action, strings.Join(response.Reachable, ","), cmp.Or(strings.Join(response.Unreachable, ","), "none")), result)
-		}),
-	}
+	command := newCommand("meta", "Rebuild the meta group from the replicas on the reachable nodes")
+	command.RunE = options.withClient(func(ctx context.Context, s *session, _ []string) error {
+		// The preview times out if no node answers. Reading the lost stores reports no progress.
+		response, err := s.client.RecoverMeta(ctx, &api.RecoverMetaRequest{})
+		if err == nil && request.AcceptDataLoss {
+			s.disableDefaultTimeout()
+			response, err = s.client.RecoverMeta(ctx, request)
+		}
+		if err != nil {
+			return err
+		}
+		action, result := "would rebuild the meta group", errMetaPreview
+		if request.AcceptDataLoss {
+			action, result = fmt.Sprintf("rebuilt the meta group as generation %d", response.Generation), nil
+		}
+		return cmp.Or(s.print(response, "%s from %s (unreachable: %s); the default retention and the nodes' drain and decommission states are reset",
+			action, strings.Join(response.Reachable, ","), cmp.Or(strings.Join(response.Unreachable, ","), "none")), result)
+	})
 	command.Flags().BoolVar(&request.AcceptDataLoss, acceptDataLossFlag, false, "perform the recovery; without it the command only lists the reachable nodes")
 	return command
 }

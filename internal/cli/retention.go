@@ -81,44 +81,31 @@ func formatRetention(policy *api.Retention) string {
 
 func newRetentionCommand(options *globalOptions) *cobra.Command {
 	return newParentCommand("retention", "Show or set the cluster's default retention; 'group set' overrides it",
-		newRetentionGetCommand(options), newRetentionSetCommand(options))
+		newSimpleCommand("get", "Show the default retention", options.withClusterStatus(printDefaultRetention)), newRetentionSetCommand(options))
 }
 
-func newRetentionGetCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "get",
-		Short: "Show the default retention",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			return options.runOnClusterStatus(command, func(s *session, status *api.ClusterStatus) error {
-				return s.print(status.GetDefaultRetention(), "%s", formatRetention(status.GetDefaultRetention()))
-			})
-		},
-	}
+func printDefaultRetention(s *session, status *api.ClusterStatus) error {
+	return s.print(status.GetDefaultRetention(), "%s", formatRetention(status.GetDefaultRetention()))
 }
 
 func newRetentionSetCommand(options *globalOptions) *cobra.Command {
 	var retention retentionFlags
-	command := &cobra.Command{
-		Use:   "set",
-		Short: "Replace the retention of every group that has no policy of its own",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			policy, err := retention.buildPolicy()
+	command := newCommand("set", "Replace the retention of every group that has no policy of its own")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		policy, err := retention.buildPolicy()
+		if err != nil {
+			return err
+		}
+		if policy == nil {
+			return errors.New("nothing to set, expected --keep-all, --truncate-consumed, --max-bytes or --max-age")
+		}
+		return options.runClient(command, func(ctx context.Context, s *session) error {
+			saved, err := s.client.SetDefaultRetention(ctx, policy)
 			if err != nil {
 				return err
 			}
-			if policy == nil {
-				return errors.New("nothing to set, expected --keep-all, --truncate-consumed, --max-bytes or --max-age")
-			}
-			return options.runClient(command, func(ctx context.Context, s *session) error {
-				saved, err := s.client.SetDefaultRetention(ctx, policy)
-				if err != nil {
-					return err
-				}
-				return s.print(saved, "%s", formatRetention(saved))
-			})
-		},
+			return s.print(saved, "%s", formatRetention(saved))
+		})
 	}
 	retention.addFlags(command.Flags())
 	return command

@@ -1,4 +1,4 @@
-// Package cli implements the commands of the sidelog binary, one per file.
+// Package cli implements the commands of the sidelog binary.
 package cli
 
 import (
@@ -6,8 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/signal"
+	"strings"
+	"unicode"
 
 	"github.com/spf13/cobra"
 )
@@ -62,29 +65,58 @@ func newRootCommand(args ...string) *cobra.Command {
 		newFsckCommand(options),
 		newGenerationCommand(options),
 		newCertCommand(options),
-		newVersionCommand(options),
+		newSimpleCommand("version", "Print the version", options.printVersion),
 	)
-	for _, newCommand := range []func(*globalOptions) *cobra.Command{
+	for _, newClientCommand := range []func(*globalOptions) *cobra.Command{
 		newInitCommand, newStatusCommand, newNodeCommand, newMaintenanceCommand, newVerifyCommand,
 		newGroupCommand, newRetentionCommand, newCursorCommand, newSnapshotCommand,
 		newAppendCommand, newImportStatusCommand, newJobCommand, newReadCommand, newTruncateCommand,
 		newBackupCommand, newRestoreCommand, newRecoverCommand,
 	} {
-		root.AddCommand(options.addClientFlags(newCommand(options)))
+		root.AddCommand(options.addClientFlags(newClientCommand(options)))
 	}
 	useDecimalIntegers(root)
 	return root
 }
 
+// newCommand returns a command that accepts the arguments which its usage line names before any flag:
+// NAME is required, [NAME] is optional and NAME... may be repeated. The command itself checks those of an alternative in brackets.
+func newCommand(use, short string) *cobra.Command {
+	minCount, maxCount := 0, 0
+	for _, word := range strings.Fields(use)[1:] {
+		if strings.HasPrefix(strings.TrimPrefix(word, "["), "-") {
+			break
+		}
+		if unicode.IsUpper(rune(word[0])) {
+			minCount++
+		}
+		if maxCount++; strings.ContainsAny(word, "{(.") {
+			maxCount = math.MaxInt
+			break
+		}
+	}
+	return &cobra.Command{Use: use, Short: short, Args: func(command *cobra.Command, args []string) error {
+		if maxCount == 0 {
+			return cobra.NoArgs(command, args) // It reports a misspelled subcommand.
+		}
+		return requireArgs(minCount, maxCount)(command, args)
+	}}
+}
+
+// runFunc is the type of cobra.Command.RunE.
+type runFunc = func(command *cobra.Command, args []string) error
+
+// newSimpleCommand returns a command without flags of its own.
+func newSimpleCommand(use, short string, run runFunc) *cobra.Command {
+	command := newCommand(use, short)
+	command.RunE = run
+	return command
+}
+
 // newParentCommand returns a command that only holds subcommands. It is runnable
 // because cobra otherwise answers a misspelled subcommand with exit code 0.
 func newParentCommand(name, short string, subcommands ...*cobra.Command) *cobra.Command {
-	command := &cobra.Command{
-		Use:   name,
-		Short: short,
-		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
-	}
+	command := newSimpleCommand(name, short, func(command *cobra.Command, _ []string) error { return command.Help() })
 	command.AddCommand(subcommands...)
 	return command
 }

@@ -13,44 +13,38 @@ import (
 )
 
 func newInitCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "init",
-		Short: "Create the cluster, once",
-		Long:  "Create the cluster from the first --addr node and its --join nodes. Repeating it changes nothing.",
-		Args:  cobra.NoArgs,
-		RunE: options.withClient(func(ctx context.Context, s *session, _ []string) error {
-			response, err := s.client.Init(ctx)
-			if err != nil {
-				return err
-			}
-			if !response.GetCreated() {
-				return s.print(response, "cluster %s already exists", api.FormatID(response.GetClusterId()))
-			}
-			return s.print(response, "created cluster %s", api.FormatID(response.GetClusterId()))
-		}),
-	}
+	command := newCommand("init", "Create the cluster, once")
+	command.Long = "Create the cluster from the first --addr node and its --join nodes. Repeating it changes nothing."
+	command.RunE = options.withClient(func(ctx context.Context, s *session, _ []string) error {
+		response, err := s.client.Init(ctx)
+		if err != nil {
+			return err
+		}
+		if !response.GetCreated() {
+			return s.print(response, "cluster %s already exists", api.FormatID(response.GetClusterId()))
+		}
+		return s.print(response, "created cluster %s", api.FormatID(response.GetClusterId()))
+	})
+	return command
 }
 
 func newStatusCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "status [GROUP]",
-		Short: "Show the cluster's health, load and nodes, or one group's; needs no quorum",
-		Long:  "Show the cluster's health, load and nodes, or one group's. Without a meta leader, it shows what the reachable nodes know and then fails.",
-		Args:  requireArgs(0, 1),
-		RunE: options.withClient(func(ctx context.Context, s *session, args []string) error {
-			if len(args) == 1 {
-				return printGroupOverview(ctx, s, args[0])
-			}
-			status, err := fetchOverview(ctx, s)
-			if err != nil {
-				return err
-			}
-			if err := s.printTable(status, buildStatusRows(status)); err != nil || status.MetaLeader != "" {
-				return err
-			}
-			return newMetaOutageError(status)
-		}),
-	}
+	command := newCommand("status [GROUP]", "Show the cluster's health, load and nodes, or one group's; needs no quorum")
+	command.Long = "Show the cluster's health, load and nodes, or one group's. Without a meta leader, it shows what the reachable nodes know and then fails."
+	command.RunE = options.withClient(func(ctx context.Context, s *session, args []string) error {
+		if len(args) == 1 {
+			return printGroupOverview(ctx, s, args[0])
+		}
+		status, err := fetchOverview(ctx, s)
+		if err != nil {
+			return err
+		}
+		if err := s.printTable(status, buildStatusRows(status)); err != nil || status.MetaLeader != "" {
+			return err
+		}
+		return newMetaOutageError(status)
+	})
+	return command
 }
 
 func buildStatusRows(status *api.ClusterStatus) [][]any {

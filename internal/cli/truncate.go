@@ -14,14 +14,10 @@ func newTruncateCommand(options *globalOptions) *cobra.Command {
 		beforeOffset uint64
 		force        bool
 	)
-	command := &cobra.Command{
-		Use:   "truncate GROUP --before N",
-		Short: "Drop the records below an offset",
-		Args:  requireArgs(1, 1),
-		RunE: options.withGroupCall(buildGroupRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
-			return group.Truncate(ctx, beforeOffset, force)
-		}),
-	}
+	command := newCommand("truncate GROUP --before N", "Drop the records below an offset")
+	command.RunE = options.withGroupCall(buildGroupRows, func(ctx context.Context, group *client.Group, _ []string) (*api.GroupStatus, error) {
+		return group.Truncate(ctx, beforeOffset, force)
+	})
 	addOffsetFlag(command.Flags(), &beforeOffset, "before", "the first offset to keep (required)")
 	command.Flags().BoolVar(&force, "force", false, "also drop records that a cursor or the latest snapshot needs")
 	cobra.CheckErr(command.MarkFlagRequired("before"))

@@ -31,14 +31,7 @@ func addVersionFlag(root *cobra.Command) {
 	root.Flags().Bool("version", false, "print the version")
 }
 
-func newVersionCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "version",
-		Short: "Print the version",
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			build := readBuildVersion()
-			return options.printResult(command, build, "%s", build)
-		},
-	}
+func (o *globalOptions) printVersion(command *cobra.Command, _ []string) error {
+	build := readBuildVersion()
+	return o.printResult(command, build, "%s", build)
 }

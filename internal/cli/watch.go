@@ -13,24 +13,20 @@ import (
 
 func newGroupWatchCommand(options *globalOptions) *cobra.Command {
 	var selection client.WatchOptions
-	command := &cobra.Command{
-		Use:   "watch",
-		Short: "Print the groups' routes, and then their changes",
-		Long: "Print one event per line: 'reset' (discard the earlier routes; all follow), 'route' (a group's voters, learners,\n" +
-			"leader, term and epoch), 'removed' (deleted, or no longer on --node), and 'current' (no change is pending).",
-		Args: cobra.NoArgs,
-		RunE: options.withClient(func(ctx context.Context, s *session, _ []string) error {
-			for changes, err := range s.client.WatchRoutes(ctx, selection) {
-				if s.watchdog.disable(); err == nil {
-					err = printRouteChanges(s, changes)
-				}
-				if err != nil && s.command.Context().Err() == nil { // A signal is the normal end.
-					return err
-				}
+	command := newCommand("watch", "Print the groups' routes, and then their changes")
+	command.Long = "Print one event per line: 'reset' (discard the earlier routes; all follow), 'route' (a group's voters, learners,\n" +
+		"leader, term and epoch), 'removed' (deleted, or no longer on --node), and 'current' (no change is pending)."
+	command.RunE = options.withClient(func(ctx context.Context, s *session, _ []string) error {
+		for changes, err := range s.client.WatchRoutes(ctx, selection) {
+			if s.watchdog.disable(); err == nil {
+				err = printRouteChanges(s, changes)
 			}
-			return nil
-		}),
-	}
+			if err != nil && s.command.Context().Err() == nil { // A signal is the normal end.
+				return err
+			}
+		}
+		return nil
+	})
 	command.Flags().StringVar(&selection.Prefix, "prefix", "", "watch only the groups whose name starts with this")
 	command.Flags().StringVar(&selection.NodeAddress, "node", "", "watch only the groups with a replica on the node at this `address`")
 	command.Flags().StringVar(&selection.Version, "from-version", "", "continue after the 'current' event with this `version`")
