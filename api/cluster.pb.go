@@ -1655,20 +1655,24 @@ func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
 
 // NodeStatus describes a node. In a ClusterStatus, one that is not live has no sizes, space, uploads or damage.
 type NodeStatus struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Address            string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	StoreId            uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	ClusterId          uint64                 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Zone               string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	State              NodeState              `protobuf:"varint,5,opt,name=state,proto3,enum=sidelog.v1.NodeState" json:"state,omitempty"`
-	Live               bool                   `protobuf:"varint,6,opt,name=live,proto3" json:"live,omitempty"`
-	ReplicaCount       uint64                 `protobuf:"varint,7,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount        uint64                 `protobuf:"varint,8,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	InlineBytes        uint64                 `protobuf:"varint,9,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
-	SideBytes          uint64                 `protobuf:"varint,10,opt,name=side_bytes,json=sideBytes,proto3" json:"side_bytes,omitempty"`
-	SideFileCount      uint64                 `protobuf:"varint,11,opt,name=side_file_count,json=sideFileCount,proto3" json:"side_file_count,omitempty"`
-	DiskUsedBytes      uint64                 `protobuf:"varint,12,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
-	DiskAvailableBytes uint64                 `protobuf:"varint,13,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	StoreId       uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	ClusterId     uint64                 `protobuf:"fixed64,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Zone          string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	State         NodeState              `protobuf:"varint,5,opt,name=state,proto3,enum=sidelog.v1.NodeState" json:"state,omitempty"`
+	Live          bool                   `protobuf:"varint,6,opt,name=live,proto3" json:"live,omitempty"`
+	ReplicaCount  uint64                 `protobuf:"varint,7,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount   uint64                 `protobuf:"varint,8,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	InlineBytes   uint64                 `protobuf:"varint,9,opt,name=inline_bytes,json=inlineBytes,proto3" json:"inline_bytes,omitempty"`
+	SideBytes     uint64                 `protobuf:"varint,10,opt,name=side_bytes,json=sideBytes,proto3" json:"side_bytes,omitempty"`
+	SideFileCount uint64                 `protobuf:"varint,11,opt,name=side_file_count,json=sideFileCount,proto3" json:"side_file_count,omitempty"`
+	DiskUsedBytes uint64                 `protobuf:"varint,12,opt,name=disk_used_bytes,json=diskUsedBytes,proto3" json:"disk_used_bytes,omitempty"`
+	// With --side-dir, an estimate: what fits until either volume is full, at the present ratio of inline bytes to side bytes.
+	DiskAvailableBytes uint64 `protobuf:"varint,13,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	// Both are absent without --side-dir.
+	DataVolume *VolumeStatus `protobuf:"bytes,140,opt,name=data_volume,json=dataVolume,proto3" json:"data_volume,omitempty"`
+	SideVolume *VolumeStatus `protobuf:"bytes,141,opt,name=side_volume,json=sideVolume,proto3" json:"side_volume,omitempty"`
 	// The part of disk_available_bytes that imports may not use.
 	DiskReservedBytes uint64 `protobuf:"varint,122,opt,name=disk_reserved_bytes,json=diskReservedBytes,proto3" json:"disk_reserved_bytes,omitempty"`
 	// "ok", "large-imports-refused" (a recent payload did not fit), "imports-refused", "writes-refused" or "exhausted".
@@ -1859,6 +1863,20 @@ func (x *NodeStatus) GetDiskAvailableBytes() uint64 {
 		return x.DiskAvailableBytes
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetDataVolume() *VolumeStatus {
+	if x != nil {
+		return x.DataVolume
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetSideVolume() *VolumeStatus {
+	if x != nil {
+		return x.SideVolume
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetDiskReservedBytes() uint64 {
@@ -2113,6 +2131,68 @@ func (x *NodeStatus) GetMaintenanceDeadlineUnixMs() int64 {
 	return 0
 }
 
+type VolumeStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	UsedBytes uint64                 `protobuf:"varint,1,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// The lower of the file system's free space and what --max-disk leaves.
+	AvailableBytes uint64 `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	// As NodeStatus.space, but never "large-imports-refused".
+	Space         string `protobuf:"bytes,3,opt,name=space,proto3" json:"space,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VolumeStatus) Reset() {
+	*x = VolumeStatus{}
+	mi := &file_api_cluster_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VolumeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VolumeStatus) ProtoMessage() {}
+
+func (x *VolumeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cluster_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VolumeStatus.ProtoReflect.Descriptor instead.
+func (*VolumeStatus) Descriptor() ([]byte, []int) {
+	return file_api_cluster_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *VolumeStatus) GetUsedBytes() uint64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *VolumeStatus) GetAvailableBytes() uint64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *VolumeStatus) GetSpace() string {
+	if x != nil {
+		return x.Space
+	}
+	return ""
+}
+
 type SetNodeStateRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -2125,7 +2205,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2217,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[24]
+	mi := &file_api_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2230,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{24}
+	return file_api_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetNodeStateRequest) GetAddress() string {
@@ -2188,7 +2268,7 @@ type SetMaintenanceRequest struct {
 
 func (x *SetMaintenanceRequest) Reset() {
 	*x = SetMaintenanceRequest{}
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2280,7 @@ func (x *SetMaintenanceRequest) String() string {
 func (*SetMaintenanceRequest) ProtoMessage() {}
 
 func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[25]
+	mi := &file_api_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2293,7 @@ func (x *SetMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{25}
+	return file_api_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SetMaintenanceRequest) GetAddresses() []string {
@@ -2253,7 +2333,7 @@ type SetMaintenanceResponse struct {
 
 func (x *SetMaintenanceResponse) Reset() {
 	*x = SetMaintenanceResponse{}
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2345,7 @@ func (x *SetMaintenanceResponse) String() string {
 func (*SetMaintenanceResponse) ProtoMessage() {}
 
 func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[26]
+	mi := &file_api_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2358,7 @@ func (x *SetMaintenanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaintenanceResponse.ProtoReflect.Descriptor instead.
 func (*SetMaintenanceResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{26}
+	return file_api_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetMaintenanceResponse) GetNodes() []*NodeStatus {
@@ -2297,7 +2377,7 @@ type OmitLostNodeRequest struct {
 
 func (x *OmitLostNodeRequest) Reset() {
 	*x = OmitLostNodeRequest{}
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2389,7 @@ func (x *OmitLostNodeRequest) String() string {
 func (*OmitLostNodeRequest) ProtoMessage() {}
 
 func (x *OmitLostNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[27]
+	mi := &file_api_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2402,7 @@ func (x *OmitLostNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OmitLostNodeRequest.ProtoReflect.Descriptor instead.
 func (*OmitLostNodeRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{27}
+	return file_api_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *OmitLostNodeRequest) GetAddress() string {
@@ -2346,7 +2426,7 @@ type OmitLostNodeResponse struct {
 
 func (x *OmitLostNodeResponse) Reset() {
 	*x = OmitLostNodeResponse{}
-	mi := &file_api_cluster_proto_msgTypes[28]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2438,7 @@ func (x *OmitLostNodeResponse) String() string {
 func (*OmitLostNodeResponse) ProtoMessage() {}
 
 func (x *OmitLostNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[28]
+	mi := &file_api_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2451,7 @@ func (x *OmitLostNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OmitLostNodeResponse.ProtoReflect.Descriptor instead.
 func (*OmitLostNodeResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{28}
+	return file_api_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OmitLostNodeResponse) GetNode() *NodeStatus {
@@ -2404,7 +2484,7 @@ type CheckSafeToStopRequest struct {
 
 func (x *CheckSafeToStopRequest) Reset() {
 	*x = CheckSafeToStopRequest{}
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2416,7 +2496,7 @@ func (x *CheckSafeToStopRequest) String() string {
 func (*CheckSafeToStopRequest) ProtoMessage() {}
 
 func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[29]
+	mi := &file_api_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2429,7 +2509,7 @@ func (x *CheckSafeToStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopRequest.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{29}
+	return file_api_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CheckSafeToStopRequest) GetAddress() string {
@@ -2449,7 +2529,7 @@ type CheckSafeToStopResponse struct {
 
 func (x *CheckSafeToStopResponse) Reset() {
 	*x = CheckSafeToStopResponse{}
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2541,7 @@ func (x *CheckSafeToStopResponse) String() string {
 func (*CheckSafeToStopResponse) ProtoMessage() {}
 
 func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[30]
+	mi := &file_api_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2554,7 @@ func (x *CheckSafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckSafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckSafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{30}
+	return file_api_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CheckSafeToStopResponse) GetSafe() bool {
@@ -2501,7 +2581,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_api_cluster_proto_msgTypes[31]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2593,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[31]
+	mi := &file_api_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2606,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{31}
+	return file_api_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VerifyRequest) GetPrefix() string {
@@ -2562,7 +2642,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_api_cluster_proto_msgTypes[32]
+	mi := &file_api_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2654,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[32]
+	mi := &file_api_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2667,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{32}
+	return file_api_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VerifyResponse) GetGroupCount() uint64 {
@@ -2704,7 +2784,7 @@ type RecoverGroupRequest struct {
 
 func (x *RecoverGroupRequest) Reset() {
 	*x = RecoverGroupRequest{}
-	mi := &file_api_cluster_proto_msgTypes[33]
+	mi := &file_api_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2796,7 @@ func (x *RecoverGroupRequest) String() string {
 func (*RecoverGroupRequest) ProtoMessage() {}
 
 func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[33]
+	mi := &file_api_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2809,7 @@ func (x *RecoverGroupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{33}
+	return file_api_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecoverGroupRequest) GetGroup() string {
@@ -2815,7 +2895,7 @@ type RecoverGroupResponse struct {
 
 func (x *RecoverGroupResponse) Reset() {
 	*x = RecoverGroupResponse{}
-	mi := &file_api_cluster_proto_msgTypes[34]
+	mi := &file_api_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2827,7 +2907,7 @@ func (x *RecoverGroupResponse) String() string {
 func (*RecoverGroupResponse) ProtoMessage() {}
 
 func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[34]
+	mi := &file_api_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2840,7 +2920,7 @@ func (x *RecoverGroupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupResponse.ProtoReflect.Descriptor instead.
 func (*RecoverGroupResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{34}
+	return file_api_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecoverGroupResponse) GetGroup() string {
@@ -2945,7 +3025,7 @@ type OffsetRange struct {
 
 func (x *OffsetRange) Reset() {
 	*x = OffsetRange{}
-	mi := &file_api_cluster_proto_msgTypes[35]
+	mi := &file_api_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2957,7 +3037,7 @@ func (x *OffsetRange) String() string {
 func (*OffsetRange) ProtoMessage() {}
 
 func (x *OffsetRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[35]
+	mi := &file_api_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2970,7 +3050,7 @@ func (x *OffsetRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OffsetRange.ProtoReflect.Descriptor instead.
 func (*OffsetRange) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{35}
+	return file_api_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OffsetRange) GetFirstOffset() uint64 {
@@ -2997,7 +3077,7 @@ type RecoverMetaRequest struct {
 
 func (x *RecoverMetaRequest) Reset() {
 	*x = RecoverMetaRequest{}
-	mi := &file_api_cluster_proto_msgTypes[36]
+	mi := &file_api_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +3089,7 @@ func (x *RecoverMetaRequest) String() string {
 func (*RecoverMetaRequest) ProtoMessage() {}
 
 func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[36]
+	mi := &file_api_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +3102,7 @@ func (x *RecoverMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverMetaRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{36}
+	return file_api_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecoverMetaRequest) GetAcceptDataLoss() bool {
@@ -3045,7 +3125,7 @@ type RecoverMetaResponse struct {
 
 func (x *RecoverMetaResponse) Reset() {
 	*x = RecoverMetaResponse{}
-	mi := &file_api_cluster_proto_msgTypes[37]
+	mi := &file_api_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3057,7 +3137,7 @@ func (x *RecoverMetaResponse) String() string {
 func (*RecoverMetaResponse) ProtoMessage() {}
 
 func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[37]
+	mi := &file_api_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3070,7 +3150,7 @@ func (x *RecoverMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverMetaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverMetaResponse) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{37}
+	return file_api_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RecoverMetaResponse) GetGeneration() uint64 {
@@ -3108,7 +3188,7 @@ type RevokedCertificate struct {
 
 func (x *RevokedCertificate) Reset() {
 	*x = RevokedCertificate{}
-	mi := &file_api_cluster_proto_msgTypes[38]
+	mi := &file_api_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3200,7 @@ func (x *RevokedCertificate) String() string {
 func (*RevokedCertificate) ProtoMessage() {}
 
 func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[38]
+	mi := &file_api_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3213,7 @@ func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
 func (*RevokedCertificate) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{38}
+	return file_api_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RevokedCertificate) GetSerial() string {
@@ -3167,7 +3247,7 @@ type RevokedCertificates struct {
 
 func (x *RevokedCertificates) Reset() {
 	*x = RevokedCertificates{}
-	mi := &file_api_cluster_proto_msgTypes[39]
+	mi := &file_api_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3259,7 @@ func (x *RevokedCertificates) String() string {
 func (*RevokedCertificates) ProtoMessage() {}
 
 func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[39]
+	mi := &file_api_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3192,7 +3272,7 @@ func (x *RevokedCertificates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificates.ProtoReflect.Descriptor instead.
 func (*RevokedCertificates) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{39}
+	return file_api_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RevokedCertificates) GetCertificates() []*RevokedCertificate {
@@ -3212,7 +3292,7 @@ type ListRevokedCertificatesRequest struct {
 
 func (x *ListRevokedCertificatesRequest) Reset() {
 	*x = ListRevokedCertificatesRequest{}
-	mi := &file_api_cluster_proto_msgTypes[40]
+	mi := &file_api_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3224,7 +3304,7 @@ func (x *ListRevokedCertificatesRequest) String() string {
 func (*ListRevokedCertificatesRequest) ProtoMessage() {}
 
 func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cluster_proto_msgTypes[40]
+	mi := &file_api_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3237,7 +3317,7 @@ func (x *ListRevokedCertificatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevokedCertificatesRequest.ProtoReflect.Descriptor instead.
 func (*ListRevokedCertificatesRequest) Descriptor() ([]byte, []int) {
-	return file_api_cluster_proto_rawDescGZIP(), []int{40}
+	return file_api_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListRevokedCertificatesRequest) GetOmitNames() bool {
@@ -3376,7 +3456,7 @@ const file_api_cluster_proto_rawDesc = "" +
 	"errorCount\x12,\n" +
 	"\x12failed_group_count\x18\x05 \x01(\x04R\x10failedGroupCount\x12\x16\n" +
 	"\x06errors\x18\x06 \x03(\tR\x06errors\"\x16\n" +
-	"\x14GetNodeStatusRequest\"\xa1\x0f\n" +
+	"\x14GetNodeStatusRequest\"\x99\x10\n" +
 	"\n" +
 	"NodeStatus\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x19\n" +
@@ -3394,7 +3474,11 @@ const file_api_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\tsideBytes\x12&\n" +
 	"\x0fside_file_count\x18\v \x01(\x04R\rsideFileCount\x12&\n" +
 	"\x0fdisk_used_bytes\x18\f \x01(\x04R\rdiskUsedBytes\x120\n" +
-	"\x14disk_available_bytes\x18\r \x01(\x04R\x12diskAvailableBytes\x12.\n" +
+	"\x14disk_available_bytes\x18\r \x01(\x04R\x12diskAvailableBytes\x12:\n" +
+	"\vdata_volume\x18\x8c\x01 \x01(\v2\x18.sidelog.v1.VolumeStatusR\n" +
+	"dataVolume\x12:\n" +
+	"\vside_volume\x18\x8d\x01 \x01(\v2\x18.sidelog.v1.VolumeStatusR\n" +
+	"sideVolume\x12.\n" +
 	"\x13disk_reserved_bytes\x18z \x01(\x04R\x11diskReservedBytes\x12\x14\n" +
 	"\x05space\x18\x0e \x01(\tR\x05space\x12*\n" +
 	"\x11uploads_in_flight\x18\x0f \x01(\x04R\x0fuploadsInFlight\x12%\n" +
@@ -3435,7 +3519,12 @@ const file_api_cluster_proto_rawDesc = "" +
 	"\x04host\x18\x82\x01 \x01(\tR\x04host\x12@\n" +
 	"\x1cmaintenance_deadline_unix_ms\x18\x83\x01 \x01(\x03R\x19maintenanceDeadlineUnixMsB\f\n" +
 	"\n" +
-	"_key_bytes\"}\n" +
+	"_key_bytes\"l\n" +
+	"\fVolumeStatus\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\x01 \x01(\x04R\tusedBytes\x12'\n" +
+	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12\x14\n" +
+	"\x05space\x18\x03 \x01(\tR\x05space\"}\n" +
 	"\x13SetNodeStateRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.sidelog.v1.NodeStateR\x05state\x12\x1f\n" +
@@ -3575,7 +3664,7 @@ func file_api_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_api_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_api_cluster_proto_goTypes = []any{
 	(NodeState)(0),                         // 0: sidelog.v1.NodeState
 	(*InitRequest)(nil),                    // 1: sidelog.v1.InitRequest
@@ -3602,114 +3691,117 @@ var file_api_cluster_proto_goTypes = []any{
 	(*VerificationStatus)(nil),             // 22: sidelog.v1.VerificationStatus
 	(*GetNodeStatusRequest)(nil),           // 23: sidelog.v1.GetNodeStatusRequest
 	(*NodeStatus)(nil),                     // 24: sidelog.v1.NodeStatus
-	(*SetNodeStateRequest)(nil),            // 25: sidelog.v1.SetNodeStateRequest
-	(*SetMaintenanceRequest)(nil),          // 26: sidelog.v1.SetMaintenanceRequest
-	(*SetMaintenanceResponse)(nil),         // 27: sidelog.v1.SetMaintenanceResponse
-	(*OmitLostNodeRequest)(nil),            // 28: sidelog.v1.OmitLostNodeRequest
-	(*OmitLostNodeResponse)(nil),           // 29: sidelog.v1.OmitLostNodeResponse
-	(*CheckSafeToStopRequest)(nil),         // 30: sidelog.v1.CheckSafeToStopRequest
-	(*CheckSafeToStopResponse)(nil),        // 31: sidelog.v1.CheckSafeToStopResponse
-	(*VerifyRequest)(nil),                  // 32: sidelog.v1.VerifyRequest
-	(*VerifyResponse)(nil),                 // 33: sidelog.v1.VerifyResponse
-	(*RecoverGroupRequest)(nil),            // 34: sidelog.v1.RecoverGroupRequest
-	(*RecoverGroupResponse)(nil),           // 35: sidelog.v1.RecoverGroupResponse
-	(*OffsetRange)(nil),                    // 36: sidelog.v1.OffsetRange
-	(*RecoverMetaRequest)(nil),             // 37: sidelog.v1.RecoverMetaRequest
-	(*RecoverMetaResponse)(nil),            // 38: sidelog.v1.RecoverMetaResponse
-	(*RevokedCertificate)(nil),             // 39: sidelog.v1.RevokedCertificate
-	(*RevokedCertificates)(nil),            // 40: sidelog.v1.RevokedCertificates
-	(*ListRevokedCertificatesRequest)(nil), // 41: sidelog.v1.ListRevokedCertificatesRequest
-	(*Error)(nil),                          // 42: sidelog.v1.Error
-	(Placement)(0),                         // 43: sidelog.v1.Placement
-	(*Retention)(nil),                      // 44: sidelog.v1.Retention
-	(*Overview)(nil),                       // 45: sidelog.v1.Overview
-	(*ListJobsRequest)(nil),                // 46: sidelog.v1.ListJobsRequest
-	(*SetJobRequest)(nil),                  // 47: sidelog.v1.SetJobRequest
-	(*ReportImportRequest)(nil),            // 48: sidelog.v1.ReportImportRequest
-	(*GroupOverview)(nil),                  // 49: sidelog.v1.GroupOverview
-	(*Jobs)(nil),                           // 50: sidelog.v1.Jobs
-	(*SetJobResponse)(nil),                 // 51: sidelog.v1.SetJobResponse
-	(*ReportImportResponse)(nil),           // 52: sidelog.v1.ReportImportResponse
+	(*VolumeStatus)(nil),                   // 25: sidelog.v1.VolumeStatus
+	(*SetNodeStateRequest)(nil),            // 26: sidelog.v1.SetNodeStateRequest
+	(*SetMaintenanceRequest)(nil),          // 27: sidelog.v1.SetMaintenanceRequest
+	(*SetMaintenanceResponse)(nil),         // 28: sidelog.v1.SetMaintenanceResponse
+	(*OmitLostNodeRequest)(nil),            // 29: sidelog.v1.OmitLostNodeRequest
+	(*OmitLostNodeResponse)(nil),           // 30: sidelog.v1.OmitLostNodeResponse
+	(*CheckSafeToStopRequest)(nil),         // 31: sidelog.v1.CheckSafeToStopRequest
+	(*CheckSafeToStopResponse)(nil),        // 32: sidelog.v1.CheckSafeToStopResponse
+	(*VerifyRequest)(nil),                  // 33: sidelog.v1.VerifyRequest
+	(*VerifyResponse)(nil),                 // 34: sidelog.v1.VerifyResponse
+	(*RecoverGroupRequest)(nil),            // 35: sidelog.v1.RecoverGroupRequest
+	(*RecoverGroupResponse)(nil),           // 36: sidelog.v1.RecoverGroupResponse
+	(*OffsetRange)(nil),                    // 37: sidelog.v1.OffsetRange
+	(*RecoverMetaRequest)(nil),             // 38: sidelog.v1.RecoverMetaRequest
+	(*RecoverMetaResponse)(nil),            // 39: sidelog.v1.RecoverMetaResponse
+	(*RevokedCertificate)(nil),             // 40: sidelog.v1.RevokedCertificate
+	(*RevokedCertificates)(nil),            // 41: sidelog.v1.RevokedCertificates
+	(*ListRevokedCertificatesRequest)(nil), // 42: sidelog.v1.ListRevokedCertificatesRequest
+	(*Error)(nil),                          // 43: sidelog.v1.Error
+	(Placement)(0),                         // 44: sidelog.v1.Placement
+	(*Retention)(nil),                      // 45: sidelog.v1.Retention
+	(*Overview)(nil),                       // 46: sidelog.v1.Overview
+	(*ListJobsRequest)(nil),                // 47: sidelog.v1.ListJobsRequest
+	(*SetJobRequest)(nil),                  // 48: sidelog.v1.SetJobRequest
+	(*ReportImportRequest)(nil),            // 49: sidelog.v1.ReportImportRequest
+	(*GroupOverview)(nil),                  // 50: sidelog.v1.GroupOverview
+	(*Jobs)(nil),                           // 51: sidelog.v1.Jobs
+	(*SetJobResponse)(nil),                 // 52: sidelog.v1.SetJobResponse
+	(*ReportImportResponse)(nil),           // 53: sidelog.v1.ReportImportResponse
 }
 var file_api_cluster_proto_depIdxs = []int32{
-	42, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
+	43, // 0: sidelog.v1.Route.error:type_name -> sidelog.v1.Error
 	3,  // 1: sidelog.v1.Routes.routes:type_name -> sidelog.v1.Route
-	43, // 2: sidelog.v1.CreateGroupsRequest.placement:type_name -> sidelog.v1.Placement
+	44, // 2: sidelog.v1.CreateGroupsRequest.placement:type_name -> sidelog.v1.Placement
 	3,  // 3: sidelog.v1.RouteChanges.removed:type_name -> sidelog.v1.Route
 	3,  // 4: sidelog.v1.RouteChanges.routes:type_name -> sidelog.v1.Route
 	16, // 5: sidelog.v1.GroupIDHistory.ranges:type_name -> sidelog.v1.GroupIDRange
 	24, // 6: sidelog.v1.ClusterStatus.nodes:type_name -> sidelog.v1.NodeStatus
-	44, // 7: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
+	45, // 7: sidelog.v1.ClusterStatus.default_retention:type_name -> sidelog.v1.Retention
 	21, // 8: sidelog.v1.ClusterStatus.unhealthy_groups:type_name -> sidelog.v1.GroupHealth
 	21, // 9: sidelog.v1.ClusterStatus.meta_group:type_name -> sidelog.v1.GroupHealth
 	22, // 10: sidelog.v1.ClusterStatus.verification:type_name -> sidelog.v1.VerificationStatus
 	17, // 11: sidelog.v1.ClusterStatus.group_id_history:type_name -> sidelog.v1.GroupIDHistory
-	45, // 12: sidelog.v1.ClusterStatus.overview:type_name -> sidelog.v1.Overview
-	33, // 13: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
+	46, // 12: sidelog.v1.ClusterStatus.overview:type_name -> sidelog.v1.Overview
+	34, // 13: sidelog.v1.VerificationStatus.last_result:type_name -> sidelog.v1.VerifyResponse
 	0,  // 14: sidelog.v1.NodeStatus.state:type_name -> sidelog.v1.NodeState
-	0,  // 15: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
-	24, // 16: sidelog.v1.SetMaintenanceResponse.nodes:type_name -> sidelog.v1.NodeStatus
-	24, // 17: sidelog.v1.OmitLostNodeResponse.node:type_name -> sidelog.v1.NodeStatus
-	36, // 18: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
-	36, // 19: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
-	39, // 20: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
-	1,  // 21: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
-	5,  // 22: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
-	6,  // 23: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
-	8,  // 24: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
-	9,  // 25: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
-	10, // 26: sidelog.v1.Cluster.WatchRoutes:input_type -> sidelog.v1.WatchRoutesRequest
-	12, // 27: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
-	13, // 28: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
-	14, // 29: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
-	44, // 30: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
-	15, // 31: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
-	18, // 32: sidelog.v1.Cluster.GetOverview:input_type -> sidelog.v1.GetOverviewRequest
-	19, // 33: sidelog.v1.Cluster.GetGroupOverview:input_type -> sidelog.v1.GetGroupOverviewRequest
-	23, // 34: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
-	25, // 35: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
-	28, // 36: sidelog.v1.Cluster.OmitLostNode:input_type -> sidelog.v1.OmitLostNodeRequest
-	30, // 37: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
-	26, // 38: sidelog.v1.Cluster.SetMaintenance:input_type -> sidelog.v1.SetMaintenanceRequest
-	32, // 39: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
-	34, // 40: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
-	37, // 41: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
-	46, // 42: sidelog.v1.Cluster.ListJobs:input_type -> sidelog.v1.ListJobsRequest
-	47, // 43: sidelog.v1.Cluster.SetJob:input_type -> sidelog.v1.SetJobRequest
-	48, // 44: sidelog.v1.Cluster.ReportImport:input_type -> sidelog.v1.ReportImportRequest
-	39, // 45: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
-	41, // 46: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
-	2,  // 47: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
-	4,  // 48: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
-	7,  // 49: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
-	4,  // 50: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
-	4,  // 51: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
-	11, // 52: sidelog.v1.Cluster.WatchRoutes:output_type -> sidelog.v1.RouteChanges
-	3,  // 53: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
-	3,  // 54: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
-	3,  // 55: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
-	44, // 56: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
-	20, // 57: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
-	20, // 58: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
-	49, // 59: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
-	24, // 60: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
-	24, // 61: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
-	29, // 62: sidelog.v1.Cluster.OmitLostNode:output_type -> sidelog.v1.OmitLostNodeResponse
-	31, // 63: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
-	27, // 64: sidelog.v1.Cluster.SetMaintenance:output_type -> sidelog.v1.SetMaintenanceResponse
-	33, // 65: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
-	35, // 66: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
-	38, // 67: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
-	50, // 68: sidelog.v1.Cluster.ListJobs:output_type -> sidelog.v1.Jobs
-	51, // 69: sidelog.v1.Cluster.SetJob:output_type -> sidelog.v1.SetJobResponse
-	52, // 70: sidelog.v1.Cluster.ReportImport:output_type -> sidelog.v1.ReportImportResponse
-	40, // 71: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
-	40, // 72: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
-	47, // [47:73] is the sub-list for method output_type
-	21, // [21:47] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	25, // 15: sidelog.v1.NodeStatus.data_volume:type_name -> sidelog.v1.VolumeStatus
+	25, // 16: sidelog.v1.NodeStatus.side_volume:type_name -> sidelog.v1.VolumeStatus
+	0,  // 17: sidelog.v1.SetNodeStateRequest.state:type_name -> sidelog.v1.NodeState
+	24, // 18: sidelog.v1.SetMaintenanceResponse.nodes:type_name -> sidelog.v1.NodeStatus
+	24, // 19: sidelog.v1.OmitLostNodeResponse.node:type_name -> sidelog.v1.NodeStatus
+	37, // 20: sidelog.v1.RecoverGroupResponse.lost_offsets:type_name -> sidelog.v1.OffsetRange
+	37, // 21: sidelog.v1.RecoverGroupResponse.unverified_offsets:type_name -> sidelog.v1.OffsetRange
+	40, // 22: sidelog.v1.RevokedCertificates.certificates:type_name -> sidelog.v1.RevokedCertificate
+	1,  // 23: sidelog.v1.Cluster.Init:input_type -> sidelog.v1.InitRequest
+	5,  // 24: sidelog.v1.Cluster.CreateGroups:input_type -> sidelog.v1.CreateGroupsRequest
+	6,  // 25: sidelog.v1.Cluster.DeleteGroup:input_type -> sidelog.v1.DeleteGroupRequest
+	8,  // 26: sidelog.v1.Cluster.ResolveGroups:input_type -> sidelog.v1.ResolveGroupsRequest
+	9,  // 27: sidelog.v1.Cluster.ListGroups:input_type -> sidelog.v1.ListGroupsRequest
+	10, // 28: sidelog.v1.Cluster.WatchRoutes:input_type -> sidelog.v1.WatchRoutesRequest
+	12, // 29: sidelog.v1.Cluster.SetReplicaCount:input_type -> sidelog.v1.SetReplicaCountRequest
+	13, // 30: sidelog.v1.Cluster.MoveLeader:input_type -> sidelog.v1.MoveLeaderRequest
+	14, // 31: sidelog.v1.Cluster.MoveReplica:input_type -> sidelog.v1.MoveReplicaRequest
+	45, // 32: sidelog.v1.Cluster.SetDefaultRetention:input_type -> sidelog.v1.Retention
+	15, // 33: sidelog.v1.Cluster.GetClusterStatus:input_type -> sidelog.v1.GetClusterStatusRequest
+	18, // 34: sidelog.v1.Cluster.GetOverview:input_type -> sidelog.v1.GetOverviewRequest
+	19, // 35: sidelog.v1.Cluster.GetGroupOverview:input_type -> sidelog.v1.GetGroupOverviewRequest
+	23, // 36: sidelog.v1.Cluster.GetNodeStatus:input_type -> sidelog.v1.GetNodeStatusRequest
+	26, // 37: sidelog.v1.Cluster.SetNodeState:input_type -> sidelog.v1.SetNodeStateRequest
+	29, // 38: sidelog.v1.Cluster.OmitLostNode:input_type -> sidelog.v1.OmitLostNodeRequest
+	31, // 39: sidelog.v1.Cluster.CheckSafeToStop:input_type -> sidelog.v1.CheckSafeToStopRequest
+	27, // 40: sidelog.v1.Cluster.SetMaintenance:input_type -> sidelog.v1.SetMaintenanceRequest
+	33, // 41: sidelog.v1.Cluster.Verify:input_type -> sidelog.v1.VerifyRequest
+	35, // 42: sidelog.v1.Cluster.RecoverGroup:input_type -> sidelog.v1.RecoverGroupRequest
+	38, // 43: sidelog.v1.Cluster.RecoverMeta:input_type -> sidelog.v1.RecoverMetaRequest
+	47, // 44: sidelog.v1.Cluster.ListJobs:input_type -> sidelog.v1.ListJobsRequest
+	48, // 45: sidelog.v1.Cluster.SetJob:input_type -> sidelog.v1.SetJobRequest
+	49, // 46: sidelog.v1.Cluster.ReportImport:input_type -> sidelog.v1.ReportImportRequest
+	40, // 47: sidelog.v1.Cluster.RevokeCertificate:input_type -> sidelog.v1.RevokedCertificate
+	42, // 48: sidelog.v1.Cluster.ListRevokedCertificates:input_type -> sidelog.v1.ListRevokedCertificatesRequest
+	2,  // 49: sidelog.v1.Cluster.Init:output_type -> sidelog.v1.InitResponse
+	4,  // 50: sidelog.v1.Cluster.CreateGroups:output_type -> sidelog.v1.Routes
+	7,  // 51: sidelog.v1.Cluster.DeleteGroup:output_type -> sidelog.v1.DeleteGroupResponse
+	4,  // 52: sidelog.v1.Cluster.ResolveGroups:output_type -> sidelog.v1.Routes
+	4,  // 53: sidelog.v1.Cluster.ListGroups:output_type -> sidelog.v1.Routes
+	11, // 54: sidelog.v1.Cluster.WatchRoutes:output_type -> sidelog.v1.RouteChanges
+	3,  // 55: sidelog.v1.Cluster.SetReplicaCount:output_type -> sidelog.v1.Route
+	3,  // 56: sidelog.v1.Cluster.MoveLeader:output_type -> sidelog.v1.Route
+	3,  // 57: sidelog.v1.Cluster.MoveReplica:output_type -> sidelog.v1.Route
+	45, // 58: sidelog.v1.Cluster.SetDefaultRetention:output_type -> sidelog.v1.Retention
+	20, // 59: sidelog.v1.Cluster.GetClusterStatus:output_type -> sidelog.v1.ClusterStatus
+	20, // 60: sidelog.v1.Cluster.GetOverview:output_type -> sidelog.v1.ClusterStatus
+	50, // 61: sidelog.v1.Cluster.GetGroupOverview:output_type -> sidelog.v1.GroupOverview
+	24, // 62: sidelog.v1.Cluster.GetNodeStatus:output_type -> sidelog.v1.NodeStatus
+	24, // 63: sidelog.v1.Cluster.SetNodeState:output_type -> sidelog.v1.NodeStatus
+	30, // 64: sidelog.v1.Cluster.OmitLostNode:output_type -> sidelog.v1.OmitLostNodeResponse
+	32, // 65: sidelog.v1.Cluster.CheckSafeToStop:output_type -> sidelog.v1.CheckSafeToStopResponse
+	28, // 66: sidelog.v1.Cluster.SetMaintenance:output_type -> sidelog.v1.SetMaintenanceResponse
+	34, // 67: sidelog.v1.Cluster.Verify:output_type -> sidelog.v1.VerifyResponse
+	36, // 68: sidelog.v1.Cluster.RecoverGroup:output_type -> sidelog.v1.RecoverGroupResponse
+	39, // 69: sidelog.v1.Cluster.RecoverMeta:output_type -> sidelog.v1.RecoverMetaResponse
+	51, // 70: sidelog.v1.Cluster.ListJobs:output_type -> sidelog.v1.Jobs
+	52, // 71: sidelog.v1.Cluster.SetJob:output_type -> sidelog.v1.SetJobResponse
+	53, // 72: sidelog.v1.Cluster.ReportImport:output_type -> sidelog.v1.ReportImportResponse
+	41, // 73: sidelog.v1.Cluster.RevokeCertificate:output_type -> sidelog.v1.RevokedCertificates
+	41, // 74: sidelog.v1.Cluster.ListRevokedCertificates:output_type -> sidelog.v1.RevokedCertificates
+	49, // [49:75] is the sub-list for method output_type
+	23, // [23:49] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_cluster_proto_init() }
@@ -3722,14 +3814,14 @@ func file_api_cluster_proto_init() {
 	file_api_log_proto_init()
 	file_api_overview_proto_init()
 	file_api_cluster_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_cluster_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_cluster_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cluster_proto_rawDesc), len(file_api_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,6 +40,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [Freeing space without free space (I15), and leaving stalled sources](design/freeing-space.md)
 - [Starting, rebuilding and giving up on full or broken disks](design/full-disk-start.md)
 - [Which store does this directory hold?](design/directory-identity.md)
+- [A second volume for the side files](design/side-volume.md)
 - [Readiness, trusted disks and stamps](design/readiness-and-trust.md)
 - [A clean stop as proof](design/clean-stop.md)
 - [Maintenance and hosts](design/maintenance.md)

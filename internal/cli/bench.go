@@ -184,6 +184,7 @@ func addBenchClusterFlags(flags *pflag.FlagSet, c *bench.Config) {
 	flags.IntVar(&c.NodeCount, "nodes", c.NodeCount, "number of local nodes")
 	flags.StringVar(&c.Binary, "server-binary", "", "sidelog executable of the local nodes (default: this one)")
 	flags.StringVar(&c.Directory, "dir", "", "parent of the temporary directory of local nodes and node consumers (default: the system's)")
+	flags.StringVar(&c.SideDirectory, "side-dir", "", "parent of a second temporary directory, for the local nodes' side files")
 	flags.BoolVar(&c.GenerateTLS, "tls", false, "secure the local nodes and the client with temporary certificates")
 	flags.Func("serve-arg", "extra `argument` of each local node; repeatable", func(argument string) error {
 		c.ServeArgs = append(c.ServeArgs, argument)

@@ -54,6 +54,7 @@ func newChaosCommand(options *globalOptions) *cobra.Command {
 	flags.IntVar(&config.GroupCount, "groups", config.GroupCount, "number of groups; with 5 nodes or more, every third has 5 replicas")
 	flags.IntVar(&config.NodeCount, "nodes", config.NodeCount, "number of local nodes")
 	flags.StringVar(&config.Directory, "dir", "", "parent of the run's temporary directory (default: the system's)")
+	flags.StringVar(&config.SideDirectory, "side-dir", "", "parent of a second temporary directory, for the local nodes' side files")
 	flags.StringArrayVar(&config.ServeArgs, "serve-arg", nil, "extra argument of each local node; repeatable")
 	return command
 }

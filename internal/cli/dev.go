@@ -62,9 +62,10 @@ func newDevCommand(options *globalOptions) *cobra.Command {
 	}
 	command.PersistentFlags().StringVar(&config.Directory, "dir", "sidelog-dev", "`directory` of the cluster's data and logs")
 	flags := command.Flags()
+	flags.StringVar(&config.SideDirectory, "side-dir", "", "`directory` of each node's side directory (see 'serve --side-dir')")
 	flags.IntVar(&config.NodeCount, "nodes", 3, "number of nodes; without it, every node that --dir holds is started")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "node i listens on 127.0.0.1:`PORT`+i; 0 chooses free ports")
-	addSizeFlag(flags, &maxDiskBytes, "max-disk", 0, "limit on each node's data directory")
+	addSizeFlag(flags, &maxDiskBytes, "max-disk", 0, "limit on each node's data")
 	addMemoryFlag(flags, &config.ExtraArgs)
 	flags.BoolVar(&config.FaultLayer, "fault-layer", false, "run the nodes on the fault layer, for 'dev power-cut'")
 	flags.Uint64Var(&config.FaultSeed, "fault-seed", 0, "node i gets this fault seed plus i")

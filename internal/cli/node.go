@@ -34,6 +34,13 @@ func formatLiveness(node *api.NodeStatus) string {
 	return strconv.FormatBool(node.GetLive())
 }
 
+func formatVolume(volume *api.VolumeStatus) string {
+	if volume == nil {
+		return "-"
+	}
+	return formatSize(volume.AvailableBytes) + " " + volume.Space
+}
+
 func isDown(node *api.NodeStatus) bool { return !node.GetLive() && !node.GetLivenessUnknown() }
 
 func buildNodeRows(nodes ...*api.NodeStatus) [][]any {
@@ -60,6 +67,12 @@ func buildNodeRows(nodes ...*api.NodeStatus) [][]any {
 		rows[0] = append(rows[0], "KEYS")
 		for index, node := range nodes {
 			rows[index+1] = append(rows[index+1], overview.FormatKeyBytes(node))
+		}
+	}
+	if slices.ContainsFunc(nodes, func(node *api.NodeStatus) bool { return node.GetSideVolume() != nil }) {
+		rows[0] = append(rows[0], "DATA VOLUME", "SIDE VOLUME")
+		for index, node := range nodes {
+			rows[index+1] = append(rows[index+1], formatVolume(node.GetDataVolume()), formatVolume(node.GetSideVolume()))
 		}
 	}
 	if slices.ContainsFunc(nodes, func(node *api.NodeStatus) bool { return node.GetNotLiveReason() != "" }) {

@@ -123,7 +123,7 @@ func (n *Node) checkTables(ctx context.Context, mayReuse bool) (damagedTables []
 func (n *Node) FindOrphans() ([]string, error) { return n.files.FindOrphans() }
 
 func getSidePath(d *identity.Directory, name sidestore.FileName) string {
-	return d.Join(sidestore.DirectoryName, name.String())
+	return d.JoinSide(name.String())
 }
 
 // FsckReport is the result of Fsck.
@@ -181,6 +181,9 @@ func Fsck(fileSystem vfs.FS, path string) (*FsckReport, error) {
 	defer store.Close()
 	report := &FsckReport{Errors: []string{}}
 	if _, err := d.CheckSyncPositionFiles(store); err != nil {
+		report.addErrors(err.Error())
+	}
+	if err := d.CheckSideVolume(store); err != nil {
 		report.addErrors(err.Error())
 	}
 	if err := errors.Join(report.checkTables(store), report.checkReplicas(d, store), report.checkListing(d, store)); err != nil {
@@ -249,7 +252,7 @@ func (r *FsckReport) checkListing(d *identity.Directory, store *logstore.Store) 
 	for _, reference := range references {
 		isReferenced[reference.Name.String()] = true
 	}
-	names, err := d.FS().List(d.Join(sidestore.DirectoryName))
+	names, err := d.FS().List(d.JoinSide())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

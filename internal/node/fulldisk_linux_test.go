@@ -37,14 +37,16 @@ func (n *testNode) resizeFileSystem(sizeBytes uint64) {
 	require.NoError(n.cluster.t, err)
 }
 
-func (n *testNode) fillFileSystem() {
-	file, err := os.OpenFile(n.options.Directory+".filler", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	require.NoError(n.cluster.t, err)
+func (n *testNode) fillFileSystem() { fillFileSystemOf(n.cluster.t, n.options.Directory) }
+
+func fillFileSystemOf(t *testing.T, directory string) {
+	file, err := os.OpenFile(directory+".filler", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	require.NoError(t, err)
 	defer file.Close()
 	for block := make([]byte, 1<<20); err == nil; {
 		_, err = file.Write(block)
 	}
-	require.ErrorIs(n.cluster.t, err, syscall.ENOSPC)
+	require.ErrorIs(t, err, syscall.ENOSPC)
 }
 
 func TestRestartAndTruncateOnFullFileSystem(t *testing.T) {

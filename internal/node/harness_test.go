@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -101,6 +102,9 @@ func newCluster(t *testing.T, options ...nodeOption) *testCluster {
 		for _, option := range options {
 			option(n)
 		}
+		if strings.HasPrefix(t.Name(), "TestWithSideDirectory/") {
+			withSideDirectory(n)
+		}
 		c.nodes = append(c.nodes, n)
 	}
 	t.Cleanup(c.stopNodes)
@@ -177,8 +181,16 @@ func (n *testNode) takeCrashImage(seed uint64) vfs.FS {
 	return image
 }
 
+// getPath returns the path of an entry of the data directory, or of the side directory if that has it instead.
+func (n *testNode) getPath(name string) string {
+	if n.options.SideDirectory != "" && strings.HasPrefix(name, "side") {
+		return n.options.SideDirectory + "/" + name
+	}
+	return n.options.Directory + "/" + name
+}
+
 func (n *testNode) listSideFiles() []string {
-	names, err := n.baseFS.List(n.options.Directory + "/side")
+	names, err := n.baseFS.List(n.getPath("side"))
 	require.NoError(n.cluster.t, err)
 	slices.Sort(names)
 	return names
@@ -186,7 +198,7 @@ func (n *testNode) listSideFiles() []string {
 
 // writeFile changes a file of the data directory without the node's knowledge.
 func (n *testNode) writeFile(name string, offset int64, data []byte) {
-	file, err := n.baseFS.OpenReadWrite(n.options.Directory+"/"+name, vfs.WriteCategoryUnspecified)
+	file, err := n.baseFS.OpenReadWrite(n.getPath(name), vfs.WriteCategoryUnspecified)
 	require.NoError(n.cluster.t, err)
 	_, err = file.WriteAt(data, offset)
 	require.NoError(n.cluster.t, err)

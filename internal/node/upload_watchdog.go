@@ -41,7 +41,7 @@ func (a *appender) checkDiskProgress() error {
 	if a.files.GetStallDuration() > sideWriteTimeout {
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "a write of a side file on node %s has been stalled for over %s", a.address, sideWriteTimeout)
 	}
-	if a.files.IsQueueBlocked() && isReadStalled(a.files) {
+	if a.files.GetSideVolume().IsQueueBlocked() && isReadStalled(a.files) {
 		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "stalled reads block the disk queue of node %s", a.address)
 	}
 	return a.checkProgress()

@@ -33,12 +33,12 @@ type Config struct {
 	Zone, Host string
 	// Join lists addresses of nodes in the cluster.
 	Join []string
-	// StampDirectory and TrustsDisk are optional; see node.Config.
-	StampDirectory string
-	TrustsDisk     bool
+	// SideDirectory, StampDirectory and TrustsDisk are optional; see node.Config.
+	SideDirectory, StampDirectory string
+	TrustsDisk                    bool
 	// ExportDirectory, if set, is the directory below which LinkRecord creates links.
 	ExportDirectory string
-	// MaxDiskBytes caps the data directory. 0 means the file system's capacity.
+	// MaxDiskBytes caps the data of both directories together. 0 means the file system's capacity.
 	MaxDiskBytes   int64
 	MaxRecordBytes int64
 	// MemoryBytes is the memory budget (I8). 0 selects the default of memory.NewBudget.

@@ -47,6 +47,7 @@ func (s *server) openInstance() (*instance, error) {
 			return placement.CheckPeerVersions(clusterID, append(addresses, config.Join...), s.getGRPCDialOptions())
 		},
 		OnRevocation:   s.revokeCertificates,
+		SideDirectory:  config.SideDirectory,
 		StampDirectory: config.StampDirectory,
 		TrustsDisk:     config.TrustsDisk,
 		MountID:        config.FaultMountID,

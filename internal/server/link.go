@@ -17,6 +17,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/localpath"
 	"github.com/milvale/sidelog/internal/memory"
+	"github.com/milvale/sidelog/internal/storage/identity"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
@@ -28,11 +29,13 @@ func (c *Config) createExportDirectory() error {
 	if c.ExportDirectory == "" {
 		return nil
 	}
-	exportPath, exportErr := localpath.ResolveDirectory(c.ExportDirectory)
-	dataPath, dataErr := localpath.ResolveDirectory(c.Directory)
-	err := cmp.Or(exportErr, dataErr)
-	if err == nil && (containsPath(exportPath, dataPath) || containsPath(dataPath, exportPath)) {
-		err = fmt.Errorf("it overlaps --dir %s, expected a separate directory on the same volume", c.Directory)
+	exportPath, err := localpath.ResolveDirectory(c.ExportDirectory)
+	sideDirectory := cmp.Or(c.SideDirectory, identity.ReadSideDirectory(vfs.Default, c.Directory), c.Directory)
+	for _, other := range [][2]string{{"--dir", c.Directory}, {"--side-dir", sideDirectory}} {
+		path, pathErr := localpath.ResolveDirectory(other[1])
+		if err = cmp.Or(err, pathErr); err == nil && (containsPath(exportPath, path) || containsPath(path, exportPath)) {
+			err = fmt.Errorf("it overlaps %s %s, expected a separate directory on the volume of the side files", other[0], other[1])
+		}
 	}
 	if err == nil {
 		err = sidestore.CreateDirectory(vfs.Default, exportPath+"/.", 0o750) // The suffix fails for a regular file.

@@ -75,6 +75,12 @@ func collectNodeStatus(w sampleWriter, current *instance) {
 	w.writeCounter("repaired_entries_total", "Entries repaired from other replicas.", status.RepairedEntryCount)
 	w.writeGauge("disk_used_bytes", "Disk space in use.", status.DiskUsedBytes)
 	w.writeGauge("disk_available_bytes", "Disk space left.", status.DiskAvailableBytes)
+	for name, volume := range map[string]*api.VolumeStatus{"data": status.DataVolume, "side": status.SideVolume} {
+		if volume != nil {
+			w.writeGauge("volume_used_bytes", "Disk space in use on each volume of a node with --side-dir.", volume.UsedBytes, "volume", name)
+			w.writeGauge("volume_available_bytes", "Disk space left on each volume of a node with --side-dir.", volume.AvailableBytes, "volume", name)
+		}
+	}
 	w.writeGauge("uploads_in_flight", "Payloads being staged.", status.UploadsInFlight)
 	w.writeGauge("peers", "Nodes that this node exchanges messages with.", status.PeerCount)
 	w.write(prometheus.GaugeValue, "clock_skew_seconds", "How far this node's clock is ahead of its peers' median.", status.GetClockSkew().Seconds())

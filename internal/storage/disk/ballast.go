@@ -52,6 +52,13 @@ func RetryWithBallast(fs vfs.FS, directory string, operation func() error) error
 	return err
 }
 
+// RemoveBallasts frees the space that a volume which is no longer used has reserved.
+func RemoveBallasts(fs vfs.FS, directory string) {
+	for _, name := range []string{ballastFileName, startBallastFileName, inodeBallastDirectoryName} {
+		_ = fs.RemoveAll(fs.PathJoin(directory, name)) // What remains is harmless.
+	}
+}
+
 // measureBytes asks the file system each time, because an operator may delete the file.
 func (b *ballast) measureBytes() int64 {
 	info, err := b.fs.Stat(b.path)

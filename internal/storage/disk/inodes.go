@@ -37,7 +37,7 @@ func measureInodes(fs vfs.FS, directory string) inodeUsage {
 }
 
 func (a *Account) getInodeLimitLocked() spaceLimit {
-	return newSpaceLimit((a.inodes.freeCount-a.pendingInodeCount)*bytesPerInode, a.inodes.totalCount*bytesPerInode, a.mainStoreBytes)
+	return newSpaceLimit((a.inodes.freeCount-a.pendingInodeCount)*bytesPerInode, a.inodes.totalCount*bytesPerInode, a.getMainStoreBytesLocked())
 }
 
 // isInodeReserveLowLocked reports whether a quarter of the inode ballast is spent. Each new segment takes one of its files.

@@ -59,6 +59,9 @@ func (a *Account) updateQuorumReserveLocked(level SpaceLevel) {
 func (a *Account) HasQuorumReserve(entryBytes, payloadBytes int64) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if side := a.accounts[len(a.accounts)-1]; side != a {
+		return payloadBytes <= side.quorumReserve.freeBytes && entryBytes <= a.quorumReserve.remainingBytes
+	}
 	return payloadBytes <= a.quorumReserve.freeBytes && entryBytes+payloadBytes <= a.quorumReserve.remainingBytes
 }
 

@@ -37,7 +37,8 @@ func (a *Account) getRewriteBallastBytes() (sizeBytes, stepBytes int64) {
 	defer a.mu.Unlock()
 	sizeBytes = getMaxRewriteBallastBytes(min(a.maxDiskBytes, a.diskTotalBytes))
 	// No copy exceeds the main store. Rounding up to a power of two makes growth rare.
-	sizeBytes = min(sizeBytes, min(a.mainStoreBytes, 1)<<bits.Len64(uint64(a.mainStoreBytes)))
+	mainStoreBytes := a.getMainStoreBytesLocked()
+	sizeBytes = min(sizeBytes, min(mainStoreBytes, 1)<<bits.Len64(uint64(mainStoreBytes)))
 	return RoundUpToBlock(sizeBytes), max(startBallastStepBytes, sizeBytes/rewriteBallastStepCount)
 }
 

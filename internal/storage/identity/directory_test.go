@@ -35,7 +35,7 @@ func TestUnlistableDirectoryIsNotTakenForEmpty(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, file.Close())
 
-		_, err = Open(unlistableFS{memory, path}, "/data", "", nil)
+		_, err = Open(unlistableFS{memory, path}, "/data", Options{})
 		require.ErrorIs(t, err, syscall.EIO, name)
 		_, err = memory.Stat(path + "/file")
 		require.NoError(t, err, name)

@@ -90,9 +90,9 @@ func checkSeparateDevices(dataDirectory, stampDirectory string) error {
 }
 
 // isWithin compares inodes, so that links and relative paths make no difference.
-func (e *externalSyncPositionFile) isWithin(dataDirectory string) bool {
+func isWithin(path, dataDirectory string) bool {
 	dataID, err := readFileID(dataDirectory)
-	for path := e.directory; err == nil && e.directory != ""; path = filepath.Dir(path) {
+	for ; err == nil; path = filepath.Dir(path) {
 		if id, _ := readFileID(path); id == dataID {
 			return true
 		} else if path == filepath.Dir(path) {

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/internal/storage/logstore"
-	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
 
 // ErrReplaced means that the directory of a running node, or a part of it, was deleted, moved or overwritten.
@@ -40,12 +39,12 @@ type guardFS struct {
 
 func (d *Directory) startGuard() error {
 	g := &guardFS{
-		FS: d.fs, mainStorePath: d.Join(logstore.DirectoryName), sidePath: d.Join(sidestore.DirectoryName),
+		FS: d.fs, mainStorePath: d.Join(logstore.DirectoryName), sidePath: d.JoinSide(),
 		watched: map[string]*fileID{},
 	}
 	g.memory, _ = vfs.Root(d.fs).(*vfs.MemFS)
 	d.fs, d.guard = g, g
-	paths := []string{d.path, d.Join(lockFileName)}
+	paths := []string{d.path, d.Join(lockFileName), g.PathJoin(d.side.path, lockFileName)}
 	names, err := g.List(g.mainStorePath)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil

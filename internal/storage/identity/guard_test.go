@@ -13,7 +13,7 @@ import (
 
 // BenchmarkWALSyncCheck measures what the guard adds to each sync of the WAL.
 func BenchmarkWALSyncCheck(b *testing.B) {
-	directory, err := Open(vfs.Default, b.TempDir(), "", nil)
+	directory, err := Open(vfs.Default, b.TempDir(), Options{})
 	require.NoError(b, err)
 	defer directory.Close()
 	path := directory.Join(logstore.DirectoryName, "000001.log")

@@ -44,6 +44,12 @@ type Record struct {
 	FormerStoreIDs []uint64 `json:"former_store_ids,omitempty"`
 	// ListedGeneration is the latest generation of the meta group that was told of every group in the directory, those of lost stores included.
 	ListedGeneration uint64 `json:"listed_generation,omitempty"`
+	// SideDirectory is the absolute path of the side volume, or "" for the data directory.
+	SideDirectory string `json:"side_dir,omitempty"`
+	// ObsoleteSideDirectory is the volume with the surplus copies of a move, or dataDirectoryName.
+	ObsoleteSideDirectory string `json:"obsolete_side_dir,omitempty"`
+	// SideID is in the name of the side volume's owner file. Unlike StoreID, it outlives a lost store. It is 0 if there is no such file.
+	SideID uint64 `json:"side_id,string,omitempty"`
 }
 
 // GetRecord returns the durable record, which must not be modified. It never waits.

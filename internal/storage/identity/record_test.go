@@ -13,7 +13,7 @@ import (
 
 // createRecordFile returns a closed directory, and the content of its record file.
 func createRecordFile(t *testing.T) (*Directory, []byte) {
-	d, err := Open(vfs.NewMem(), "/data", "", nil)
+	d, err := Open(vfs.NewMem(), "/data", Options{})
 	require.NoError(t, err)
 	require.NoError(t, d.UpdateRecord(func(r *Record) {
 		*r = Record{FormatVersion: pb.ClusterVersion4, ClusterVersion: pb.ClusterVersion4, StoreID: 1234, ClusterID: 56, HasMainStore: true, MayBeOutdated: true, ConfirmedBy: []uint64{7}}
@@ -26,7 +26,7 @@ func createRecordFile(t *testing.T) (*Directory, []byte) {
 
 func reopenWithRecord(t *testing.T, d *Directory, data []byte) (*Record, error) {
 	require.NoError(t, d.replaceFile(RecordFileName, slices.Clone(data)))
-	reopened, err := Open(vfs.Root(d.fs), d.path, "", nil)
+	reopened, err := Open(vfs.Root(d.fs), d.path, Options{})
 	if err != nil {
 		return nil, err
 	}

@@ -141,7 +141,7 @@ func (s *Store) createLinkLocked(state *payloadState, name FileName) error {
 	created := &link{name: name, state: state, referenceCount: 1}
 	s.links[name] = created
 	err := s.runIOLocked(&state.busy, func() error {
-		return s.RetryWhileFull(func() error { return operation(s.getPath(source), s.getPath(name.String())) })
+		return s.side.RetryWhileFull(func() error { return operation(s.getPath(source), s.getPath(name.String())) })
 	})
 	if isMissing(err) {
 		// Only a referenced name is repaired, so the link stays.
@@ -171,7 +171,7 @@ func (s *Store) evictLinkLocked(evicted *link) error {
 	defer s.collectLocked(state)
 	stagedName := s.addStagedNameLocked(state.key.groupID)
 	err := s.runIOLocked(&state.busy, func() error {
-		return s.RetryWhileFull(func() error { return s.fs.Rename(s.getPath(evicted.name.String()), s.getPath(stagedName)) })
+		return s.side.RetryWhileFull(func() error { return s.fs.Rename(s.getPath(evicted.name.String()), s.getPath(stagedName)) })
 	})
 	if err != nil && !isMissing(err) {
 		s.dropStagedNameLocked(stagedName, 0)

@@ -190,7 +190,7 @@ func (c *chunkSource) readFile(ctx context.Context, chunk *Chunk, offset int64) 
 		return nil
 	}
 	request := scheduler.Request{Class: c.class, GroupID: c.payload.state.key.groupID, CostBytes: disk.RoundUpToBlock(int64(len(chunk.Bytes())))}
-	return c.payload.store.RunRead(ctx, request, &c.payload.state.overdueReadCount, func() error {
+	return c.payload.store.side.RunRead(ctx, request, &c.payload.state.overdueReadCount, func() error {
 		return c.useFile(func() error { return c.file.readChunk(chunk, offset) })
 	})
 }

@@ -66,7 +66,7 @@ func (s *Store) drainUnlinkQueue() error {
 	for len(s.unlinkQueue) > 0 && s.ctx.Err() == nil {
 		ctx, cancel := context.WithDeadline(s.ctx, s.unlinkQueue[0].queueTime.Add(maxUnlinkDelay))
 		s.mu.Unlock()
-		permit, timeoutErr := s.GetQueue().Acquire(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: ChunkBytes})
+		permit, timeoutErr := s.side.GetQueue().Acquire(ctx, scheduler.Request{Class: scheduler.ClassMaintenance, CostBytes: ChunkBytes})
 		cancel()
 		s.mu.Lock()
 		var err error

@@ -88,14 +88,14 @@ func (s *Store) ProbeWrites(ctx context.Context) error {
 		return nil
 	}
 	var err error
-	if sizeBytes == disk.BlockBytes || s.GetSpaceLevel() == disk.SpaceOK {
+	if sizeBytes == disk.BlockBytes || s.side.GetSpaceLevel() == disk.SpaceOK {
 		err = s.stageProbe(ctx, sizeBytes)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	// A full disk has its own state, and is no failure here. If the space level has not
 	// followed by the second probe, the cause is one that statfs omits, such as a quota.
-	isFull := disk.IsFull(err) && s.GetSpaceLevel() == disk.SpaceOK
+	isFull := disk.IsFull(err) && s.side.GetSpaceLevel() == disk.SpaceOK
 	if errors.Is(err, disk.ErrNoSpace) && (!isFull || !h.wasProbeFull) {
 		err = nil
 	}

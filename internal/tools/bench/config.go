@@ -74,6 +74,8 @@ type Config struct {
 	Directory string `json:"-"`
 	// GenerateTLS secures the nodes and the client with temporary certificates.
 	GenerateTLS bool `json:"-"`
+	// SideDirectory, if set, is the parent of a temporary directory for the local nodes' side directories.
+	SideDirectory string `json:"side_directory,omitempty"`
 	// ServeArgs are added to each node's command line.
 	ServeArgs []string `json:"-"`
 	// ProbeDuration is the time spent on each method of the disk probe. 0 disables it.

@@ -53,32 +53,41 @@ func runLocal(ctx context.Context, config Config) (measurements *Measurements, e
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 
+	// The probes measure the disk of the side files.
+	sideDirectory := directory
+	if config.SideDirectory != "" {
+		if sideDirectory, err = localfile.CreateTemporaryDirectory(config.SideDirectory, "sidelog-bench-side-"); err != nil {
+			return nil, fmt.Errorf("create the side directory: %w", err)
+		}
+		defer func() { err = errors.Join(err, os.RemoveAll(sideDirectory)) }()
+	}
+
 	var probes []DiskProbe
 	runProbe := func(label string) error {
 		if config.ImportsInFlight == 0 || config.ProbeDuration <= 0 || config.DiskBandwidthMiB > 0 {
 			return nil
 		}
-		config.logProgress("measuring the disk under %s", directory)
-		results, err := probeDisk(ctx, directory, label, config.ProbeDuration)
+		config.logProgress("measuring the disk under %s", sideDirectory)
+		results, err := probeDisk(ctx, sideDirectory, label, config.ProbeDuration)
 		probes = append(probes, results...)
 		return err
 	}
 	if err := runProbe("before"); err != nil {
 		return nil, err
 	}
-	if measurements, err = measureLocalCluster(ctx, config, directory); err != nil {
+	if measurements, err = measureLocalCluster(ctx, config, directory, sideDirectory); err != nil {
 		return nil, err
 	}
 	err = runProbe("after")
 	measurements.DiskProbes = probes
 	if err == nil && config.SustainedProbe {
 		config.logProgress("overwriting %d MiB for %v", measurements.PeakImportBytes/workload.Mebibyte, config.Duration)
-		measurements.SustainedDiskMiBPerSecond, err = probeSustained(ctx, directory, measurements.PeakImportBytes, config.Duration)
+		measurements.SustainedDiskMiBPerSecond, err = probeSustained(ctx, sideDirectory, measurements.PeakImportBytes, config.Duration)
 	}
 	return measurements, err
 }
 
-func measureLocalCluster(ctx context.Context, config Config, directory string) (*Measurements, error) {
+func measureLocalCluster(ctx context.Context, config Config, directory, sideDirectory string) (*Measurements, error) {
 	var network *devcluster.Network
 	nodeIPs := []string{"127.0.0.1"}
 	if config.HasEmulatedLinks() {
@@ -106,7 +115,7 @@ func measureLocalCluster(ctx context.Context, config Config, directory string) (
 	}
 	config.logProgress("starting %d nodes", config.NodeCount)
 	cluster, err := devcluster.Start(ctx, devcluster.Config{
-		Binary: config.Binary, Directory: directory, NodeCount: config.NodeCount, ExtraArgs: config.ServeArgs,
+		Binary: config.Binary, Directory: directory, SideDirectory: sideDirectory, NodeCount: config.NodeCount, ExtraArgs: config.ServeArgs,
 		FaultLayer: config.Fault.GetTraits().NeedsFaultLayer, FaultSeed: config.Seed, TLS: config.TLS, Network: network,
 		ConfigureNode: func(index int, _ string) (options devcluster.NodeOptions, _ error) {
 			if config.Fault.GetTraits().NeedsZones {

@@ -33,6 +33,8 @@ type Config struct {
 	ServeArgs []string
 	// Directory is the parent of the run's temporary directory.
 	Directory string
+	// SideDirectory, if set, is the parent of a second one for the nodes' side directories.
+	SideDirectory string
 	// Addresses selects an existing cluster, into which the run injects no faults.
 	Addresses []string
 	ClusterID uint64

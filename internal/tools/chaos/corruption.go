@@ -30,7 +30,7 @@ func (r *runner) damageDisks(ctx context.Context, injector *diskdamage.Injector,
 	disks := make([]diskdamage.Disk, len(members))
 	for index, m := range members {
 		disks[index] = diskdamage.Disk{
-			Name: fmt.Sprintf("store %016x", m.storeID), FS: vfs.Default, Directory: m.Directory, IsRunning: m.IsRunning(), DamageCount: damageCount,
+			Name: fmt.Sprintf("store %016x", m.storeID), FS: vfs.Default, Directory: m.Directory, SideDirectory: m.SideDirectory, IsRunning: m.IsRunning(), DamageCount: damageCount,
 			HasReplica: func(groupID uint64) bool {
 				return len(r.members) == 3 || slices.ContainsFunc(routes, func(route *api.Route) bool {
 					return route.GroupId == groupID && slices.Contains(route.Replicas, m.Advertise)

@@ -15,7 +15,7 @@ import (
 	"github.com/milvale/sidelog/internal/tools/diskdamage"
 )
 
-// damageWhileDown kills the target, runs damage on its directory and restarts it.
+// damageWhileDown kills the target, runs damage on its data directory and restarts it.
 func (i *faultInjection) damageWhileDown(ctx context.Context, damage func(directory string) error) error {
 	return runSteps(i.target.kill, i.target.checkCrashImage, func() error {
 		i.target.isDamaged = true
@@ -27,14 +27,14 @@ func (i *faultInjection) damageWhileDown(ctx context.Context, damage func(direct
 }
 
 func (i *faultInjection) injectWipe(ctx context.Context) error {
-	return i.damageWhileDown(ctx, os.RemoveAll)
+	return i.damageWhileDown(ctx, func(string) error { return i.target.Wipe() })
 }
 
 // injectSideFileDamage damages a third of the side files, of a running or a stopped node.
 func (i *faultInjection) injectSideFileDamage(ctx context.Context) error {
 	random := forkRandom(i.random)
-	damage := func(directory string) error {
-		paths, err := listFiles(filepath.Join(directory, sidestore.DirectoryName), "*.payload")
+	damage := func(string) error {
+		paths, err := listFiles(filepath.Join(i.target.SideDirectory, sidestore.DirectoryName), "*.payload")
 		for _, path := range paths {
 			if random.IntN(3) == 0 {
 				err = errors.Join(err, damageFile(random, path))

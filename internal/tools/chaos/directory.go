@@ -134,8 +134,11 @@ func (i *faultInjection) restoreBesideLaggingNodes(ctx context.Context, restore 
 // The files are moved, so the node restarts either as its former self or with an empty directory.
 func (i *faultInjection) injectDirectoryRemoval(ctx context.Context) error {
 	target := i.target
-	path := filepath.Join(target.Directory, chooseOne(i.random, "", logstore.DirectoryName, sidestore.DirectoryName))
-	movedPath := target.Directory + ".moved"
+	directory, name := target.Directory, chooseOne(i.random, "", logstore.DirectoryName, sidestore.DirectoryName)
+	if name == sidestore.DirectoryName {
+		directory = target.SideDirectory
+	}
+	path, movedPath := filepath.Join(directory, name), directory+".moved"
 	target.isDamaged = true
 	if err := runSteps(target.CheckRunning, func() error { return os.Rename(path, movedPath) }); err != nil {
 		return err

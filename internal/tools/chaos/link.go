@@ -52,7 +52,7 @@ func (i *faultInjection) injectLinkCrash(ctx context.Context) error {
 	if c.local, err = connection.OpenGroup(ctx, c.group.Name()); err != nil {
 		return err
 	}
-	if c.directory, err = os.MkdirTemp(filepath.Join(i.directory, exportDirectoryName), "links-"); err != nil {
+	if c.directory, err = os.MkdirTemp(i.exportDirectory, "links-"); err != nil {
 		return err
 	}
 	if err := retryUntilSuccess(ctx, func() error { return c.linkNewRecord(ctx, random) }); err != nil {

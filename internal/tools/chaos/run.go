@@ -30,13 +30,15 @@ const (
 )
 
 type runner struct {
-	config      Config
-	directory   string
-	report      *Report
-	events      *log.Logger
-	workload    *workload
-	backups     *backupClient
-	keyedGroups []*keyedGroup
+	config    Config
+	directory string
+	// exportDirectory is on the volume of the side files.
+	exportDirectory string
+	report          *Report
+	events          *log.Logger
+	workload        *workload
+	backups         *backupClient
+	keyedGroups     []*keyedGroup
 	// finalGroups are those of runFinalFault.
 	finalGroups    []*group
 	recordInjector *diskdamage.Injector
@@ -78,10 +80,22 @@ func (r *runner) runOnCluster(ctx context.Context) error {
 	if !r.config.isExternal() {
 		r.network = faultnet.New()
 		defer r.network.Close()
+		sideDirectory := r.directory
+		if r.config.SideDirectory != "" {
+			if sideDirectory, err = localfile.CreateTemporaryDirectory(r.config.SideDirectory, "sidelog-chaos-side-"); err != nil {
+				return fmt.Errorf("create the run's side directory: %w", err)
+			}
+			defer func() {
+				if len(r.report.Violations) == 0 {
+					_ = os.RemoveAll(sideDirectory) // The report does not depend on it.
+				}
+			}()
+		}
+		r.exportDirectory = filepath.Join(sideDirectory, exportDirectoryName)
 		cluster, err := devcluster.Start(ctx, devcluster.Config{
-			Binary: r.config.Binary, Directory: r.directory, NodeCount: r.config.NodeCount,
+			Binary: r.config.Binary, Directory: r.directory, SideDirectory: sideDirectory, NodeCount: r.config.NodeCount,
 			FaultLayer: true, FaultSeed: r.config.Seed, ConfigureNode: r.configureNode,
-			ExtraArgs: append([]string{"--export-dir", filepath.Join(r.directory, exportDirectoryName)}, r.config.ServeArgs...),
+			ExtraArgs: append([]string{"--export-dir", r.exportDirectory}, r.config.ServeArgs...),
 		})
 		if err != nil {
 			return err

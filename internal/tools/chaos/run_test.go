@@ -51,6 +51,13 @@ func TestSeededRun(t *testing.T) {
 	require.Zero(t, report.DriftBytes)
 }
 
+func TestSeededRunWithSideDirectories(t *testing.T) {
+	config := newTestConfig(t)
+	config.SideDirectory, config.NodeCount, config.Duration, config.CrashCount = config.Directory, 3, 0, 6
+	config.Faults = []string{"kill", "power-loss", "power-loss-all", "disk-full", "wipe", "restore", "side-file-damage"}
+	require.Positive(t, requireCleanRun(t, config).ImportCount)
+}
+
 func TestClockJumpsAndReplacedDirectories(t *testing.T) {
 	for _, name := range []string{"clock-jump", "restore-in-place", "restore-beside-lagging", "rollback-beside-lagging", "directory-removal"} {
 		t.Run(name, func(t *testing.T) {

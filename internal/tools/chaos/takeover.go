@@ -90,15 +90,18 @@ func checkForeignGroupsEmpty(ctx context.Context, groups []*client.Group) error 
 // injectEmptyTakeover starts the target on an empty directory, as when its disk
 // is not mounted. That store joins and gets replicas, and is lost when the disk returns.
 func (i *faultInjection) injectEmptyTakeover(ctx context.Context) error {
-	original := i.target.Directory + ".unmounted"
+	const suffix = ".unmounted"
+	visitWhileDown := func(visit func(directory string) error) error {
+		return i.damageWhileDown(ctx, func(string) error { return i.target.VisitDirectories(visit) })
+	}
 	return runSteps(
 		func() error {
-			return i.damageWhileDown(ctx, func(directory string) error { return os.Rename(directory, original) })
+			return visitWhileDown(func(directory string) error { return os.Rename(directory, directory+suffix) })
 		},
 		func() error { return i.holdTakeover(ctx) },
 		func() error {
-			return i.damageWhileDown(ctx, func(directory string) error {
-				return errors.Join(os.RemoveAll(directory), os.Rename(original, directory))
+			return visitWhileDown(func(directory string) error {
+				return errors.Join(os.RemoveAll(directory), os.Rename(directory+suffix, directory))
 			})
 		},
 	)

@@ -145,7 +145,7 @@ func (r *runner) measureFileRemoval(ctx context.Context, random *rand.Rand, g *g
 
 func (r *runner) checkFilesRemoved(groupID, throughIndex uint64) error {
 	for _, m := range r.members {
-		entries, err := os.ReadDir(filepath.Join(m.Directory, sidestore.DirectoryName))
+		entries, err := os.ReadDir(filepath.Join(m.SideDirectory, sidestore.DirectoryName))
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -32,7 +33,9 @@ type Config struct {
 	// Directory holds the data directory node<i> and the log node<i>.log of
 	// each node. Existing data is reused.
 	Directory string
-	NodeCount int
+	// SideDirectory, if set, holds the side directory node<i> of each node.
+	SideDirectory string
+	NodeCount     int
 	// BasePort makes node i listen on BasePort+i. With 0, free ports are chosen.
 	BasePort int
 	// KeepsPorts keeps the ports reserved until ReleasePorts, so that nodes can start again after Cluster.Stop or Kill.
@@ -108,7 +111,10 @@ func resolveConfig(config Config) (Config, error) {
 	if config.Directory, err = filepath.Abs(config.Directory); err != nil {
 		return config, fmt.Errorf("resolve the cluster directory: %w", err)
 	}
-	return config, nil
+	if config.SideDirectory != "" {
+		config.SideDirectory, err = filepath.Abs(config.SideDirectory)
+	}
+	return config, err
 }
 
 func (c *Cluster) start(ctx context.Context) error {
@@ -164,7 +170,8 @@ func (c *Cluster) newNode() (*Node, error) {
 	}
 	directory := getNodeDirectory(c.config.Directory, index)
 	return &Node{
-		Index: index, Address: address, Advertise: options.Advertise,
+		SideDirectory: getNodeDirectory(cmp.Or(c.config.SideDirectory, c.config.Directory), index),
+		Index:         index, Address: address, Advertise: options.Advertise,
 		Directory: directory, LogPath: directory + ".log",
 		config: &c.config, extraArgs: options.ExtraArgs, reservation: reservation, namespace: nodeNamespace,
 	}, nil
@@ -185,6 +192,9 @@ func CountNodeDirectories(directory string) int {
 
 func (c *Cluster) buildCommand(node *Node) []string {
 	command := []string{c.config.Binary, "serve", "--dir", node.Directory, "--listen", node.Address, "--join", strings.Join(c.join, ",")}
+	if node.SideDirectory != node.Directory {
+		command = append(command, "--side-dir", node.SideDirectory)
+	}
 	if node.Advertise != node.Address {
 		command = append(command, "--advertise", node.Advertise)
 	}

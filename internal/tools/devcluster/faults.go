@@ -54,7 +54,7 @@ func (n *Node) PowerLoss(ctx context.Context) error {
 }
 
 // Wipe kills the node if it is running, and removes its directory.
-func (n *Node) Wipe() error { return errors.Join(n.Kill(), os.RemoveAll(n.Directory)) }
+func (n *Node) Wipe() error { return errors.Join(n.Kill(), n.VisitDirectories(os.RemoveAll)) }
 
 // RepeatFault calls inject, and undo after faultDuration, and again after
 // healthyDuration, until ctx ends. It returns with the fault undone.

@@ -35,6 +35,8 @@ type Node struct {
 	// Advertise is the address by which the cluster knows the node.
 	Advertise string
 	Directory string
+	// SideDirectory holds side/. It is Directory unless Config.SideDirectory is set.
+	SideDirectory string
 	// LogPath receives the output of every run of the node.
 	LogPath string
 	// Command is the argument vector of the next start.

@@ -22,14 +22,27 @@ const (
 	RestoreByMirrorInPlace
 )
 
-func (n *Node) getCopyPath() string { return n.Directory + ".copy" }
+const copySuffix = ".copy"
 
-// SaveCopy copies the directory of a stopped node for RestoreCopy.
-func (n *Node) SaveCopy() error { return os.CopyFS(n.getCopyPath(), os.DirFS(n.Directory)) }
+// VisitDirectories calls visit for the data directory, and for the side directory if that is another.
+func (n *Node) VisitDirectories(visit func(directory string) error) error {
+	if err := visit(n.Directory); err != nil || n.SideDirectory == n.Directory {
+		return err
+	}
+	return visit(n.SideDirectory)
+}
 
-// RestoreCopy returns the directory of a stopped node to the state of SaveCopy, and removes the copy.
+// SaveCopy copies the directories of a stopped node for RestoreCopy.
+func (n *Node) SaveCopy() error {
+	return n.VisitDirectories(func(directory string) error { return os.CopyFS(directory+copySuffix, os.DirFS(directory)) })
+}
+
+// RestoreCopy returns the directories of a stopped node to the state of SaveCopy, and removes the copies.
 func (n *Node) RestoreCopy(method RestoreMethod) error {
-	source, destination := n.getCopyPath(), n.Directory
+	return n.VisitDirectories(func(directory string) error { return restoreDirectory(directory+copySuffix, directory, method) })
+}
+
+func restoreDirectory(source, destination string, method RestoreMethod) error {
 	if method == RestoreByRename {
 		return errors.Join(os.RemoveAll(destination), os.Rename(source, destination))
 	}

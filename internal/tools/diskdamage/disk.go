@@ -53,7 +53,9 @@ type Disk struct {
 	Name      string
 	FS        vfs.FS
 	Directory string
-	IsRunning bool
+	// SideDirectory, if set, holds side/ instead.
+	SideDirectory string
+	IsRunning     bool
 	// CheckpointedSequence is a transaction that no start replays any more, or 0 if none is known.
 	CheckpointedSequence uint64
 	// HasReplica, if set, limits the groups whose entries on this disk count as intact copies.
@@ -95,12 +97,16 @@ func (d Disk) scan(skippedPaths []string) (*scannedDisk, error) {
 	s := &scannedDisk{Disk: d, durableEntries: map[entryID]bool{}}
 	var transactions []scannedTransaction
 	for _, directory := range []string{"", logstore.DirectoryName, sidestore.DirectoryName} {
-		names, err := d.FS.List(path.Join(d.Directory, directory))
+		directoryPath := path.Join(d.Directory, directory)
+		if directory == sidestore.DirectoryName && d.SideDirectory != "" {
+			directoryPath = path.Join(d.SideDirectory, directory)
+		}
+		names, err := d.FS.List(directoryPath)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return s, err
 		}
 		for _, name := range slices.Sorted(slices.Values(names)) {
-			filePath := path.Join(d.Directory, directory, name)
+			filePath := path.Join(directoryPath, name)
 			if !strings.HasPrefix(name, disk.SegmentPrefix) {
 				err = s.scanFile(filePath, path.Join(directory, name))
 			} else if !slices.Contains(skippedPaths, filePath) {
