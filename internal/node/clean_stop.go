@@ -31,8 +31,8 @@ func (n *Node) SetMaintenance(isReserved bool) { n.confirmation.isUnderMaintenan
 // two witnesses, so a node without a zone leaves one only under maintenance. A record that is not revoked must
 // stay, because the next one may have other witnesses. It must run while the peers are connected.
 func (n *Node) chooseWitnesses() []identity.Witness {
-	isExpected := n.isStopping.Load() && (n.config.Zone != "" || n.confirmation.isUnderMaintenance.Load())
-	if n.transport == nil || !isExpected || n.GetClusterVersion() < pb.ClusterVersion5 || !n.directory.NeedsCleanStop() ||
+	if n.transport == nil || !n.isStopping.Load() || (n.config.Zone == "" && !n.confirmation.isUnderMaintenance.Load()) ||
+		n.GetClusterVersion() < pb.ClusterVersion5 || !n.directory.NeedsCleanStop() ||
 		n.confirmation.cleanStop.AwaitsRevocation() || n.files.GetSpaceLevel() >= disk.SpaceExhausted {
 		return nil
 	}
