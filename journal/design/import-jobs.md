@@ -26,6 +26,14 @@ The first guess was that the admission queue alone decides. It does not, for two
 
 The two changes were not timed separately.
 
+Three later runs on a quiet machine (2fcfed8b) had `bench` as the backfill, with 200 imports in flight and truncation. The urgent job ran three times in each, in this order:
+
+| Alone | Weight 100, from 4 s into the backfill | Weight 100, next | Weight 1, last |
+|---|---|---|---|
+| 1.1, 1.1, 1.3 | 2.5, 3.0, 2.9 | 4.5, 6.3, 5.5 | 10.9, 10.7, 6.1 |
+
+So the target of 3 s holds only at the backfill's start. The cause was not found. A candidate is that an urgent file waits for an admitted upload of the backfill to end, which the urgent files themselves slow down.
+
 ## Where the settings live
 
 | Option | Verdict |

@@ -59,8 +59,23 @@ namespace. Three alternating runs each, on a busy machine:
 | a8ff57eb, downloading | 6.00 | 6.01 | 3.00 | 25.2, 20.4, 16.6 | 135, 193, 423 ms; 190, 801, 732 ms |
 | Linking | 3.00 | 3.01 | 0.00 | 5.8, 7.1, 6.1 | 6, 9, 31 ms; 30, 28, 157 ms |
 
-The CPU times also include every other change since a8ff57eb. The highest goodput inside the latency bound has not been measured with linking consumers:
-`bench --consumers` downloads.
+The CPU times also include every other change since a8ff57eb.
+
+`bench --node-consumers` came later. Its consumers start from the acknowledgement, because three subscriptions to all groups would put every small write
+through the load generator three more times. Its byte counts are the whole machine's, so they include the file system's journal. A quiet machine, 2fcfed8b and
+a8ff57eb in turn, windows of 12 s; MiB/s at the small writes' p99 in ms, and then the p99 until the last consumer has a file:
+
+| Offered, MiB/s | Linking | a8ff57eb, downloading |
+|---|---|---|
+| 100 | | 93@35, 63@31, 78@32; 0.4, 0.7, 1.5 s |
+| 200 | 199@33, 199@33, 199@33; 32, 25, 34 ms | 108@29, 93@35, 44@32; 2.7, 0.8, 4.4 s |
+| 400 | 399@29, 384@37, 397@36; 30, 40, 38 ms | |
+| Unpaced | 595@26, 519@28, 370@33; 30, 27, 50 ms | 137@30, 61@34, 56@28; 3.0, 5.6, 7.9 s |
+
+The guess was that a lower rate would bring either side inside the bound of 25 ms. It did not: pacing made the linking runs no better, so the target of twice
+the goodput inside the bound is not shown. The release's counts are below 6 and 3 where its consumers had not finished at the window's end, and its goodput lags its sent bytes for the same reason.
+With the small writes, linking wrote 3.17 and sent 3.12 bytes per imported byte at 200 MiB/s, and at most 3.08 and 3.09 at the higher rates. Subtracting the small-only phase gives 2.82 to 2.95, which is too much:
+small writes share more syncs under load.
 
 ## What remains
 
