@@ -106,6 +106,37 @@ func TestWatchFollowsAGroupThroughChangesAndFailures(t *testing.T) {
 	})
 }
 
+func TestWatcherConvergesOnTheListing(t *testing.T) {
+	h := startHarness(t, devcluster.Config{NodeCount: 5})
+	c, w := devtest.NewClient(t, client.Config{Addresses: h.Addresses()}), h.startWatcher(client.WatchOptions{})
+	h.createGroups(h.connect(h.Nodes[0]), 3, "minority", "a", "b", "c", "d", "e", "f")
+	waitForListing := func(hasLeader bool) (minority *api.Route) {
+		t.Helper()
+		h.waitForWatcher(w, func(t *assert.CollectT) {
+			routes, err := c.ListGroups(h.ctx, "")
+			require.NoError(t, err)
+			require.Len(t, w.routes, len(routes))
+			for _, route := range routes {
+				require.True(t, route.EqualVT(w.routes[route.Group]), "listed %v, watched %v", route, w.routes[route.Group])
+			}
+			minority = w.routes["minority"]
+			require.Equal(t, hasLeader, minority.Leader != "")
+		})
+		return minority
+	}
+	h.listMetaVoters()
+
+	// No replica reports another leader after the death of the leader and of one follower.
+	route := waitForListing(true)
+	followerAddress := route.Replicas[(slices.Index(route.Replicas, route.Leader)+1)%3]
+	for _, node := range h.Nodes {
+		if node.Address == route.Leader || node.Address == followerAddress {
+			require.NoError(t, node.Kill())
+		}
+	}
+	waitForListing(false)
+}
+
 func TestNodeNeverAnswersFromAnOutdatedRoute(t *testing.T) {
 	h := startHarness(t, devcluster.Config{NodeCount: 3})
 	var clusters []api.ClusterClient

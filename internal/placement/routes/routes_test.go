@@ -130,7 +130,8 @@ func TestCurrentReaderHasExactlyTheSelectedEntries(t *testing.T) {
 			if step == 200 {
 				m.replaceTable()
 			} else if step%7 == 0 {
-				m.table.compact()
+				m.table.compactionLength = 0
+				m.table.compactIfLong()
 			}
 			r := readers[m.random.IntN(len(readers))]
 			// A reader that stops after one page meets changes in the middle of a listing.

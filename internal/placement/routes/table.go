@@ -63,7 +63,7 @@ type Table struct {
 	forgottenVersion uint64
 	changes          []change // by version
 	slots            map[string]*slot
-	// compactionLength is the length of changes from which Update compacts it.
+	// compactionLength is the length of changes from which it is compacted.
 	compactionLength int
 	directory        *metapb.RouteDirectory // immutable
 	// isComplete is set once the leaders, terms and epochs are known. Watchers would see them go back before that.
@@ -109,9 +109,7 @@ func (t *Table) Update(names []string, buildEntry func(index int, previous *meta
 			t.appendChange(current, entry)
 		}
 	}
-	if len(t.changes) >= t.compactionLength {
-		t.compact()
-	}
+	t.compactIfLong()
 }
 
 func (t *Table) appendChange(changed *slot, entry *metapb.RouteEntry) {
@@ -120,8 +118,11 @@ func (t *Table) appendChange(changed *slot, entry *metapb.RouteEntry) {
 	t.changes = append(t.changes, change{t.version, changed})
 }
 
-// compact drops the replaced changes, and the oldest removals.
-func (t *Table) compact() {
+// compactIfLong drops the replaced changes, and the oldest removals.
+func (t *Table) compactIfLong() {
+	if len(t.changes) < t.compactionLength {
+		return
+	}
 	t.changes = slices.DeleteFunc(t.changes, func(c change) bool { return c.getEntry() == nil })
 	excessCount := len(t.changes) - len(t.slots) - maxRemovalCount
 	t.changes = slices.DeleteFunc(t.changes, func(c change) bool {
@@ -138,7 +139,8 @@ func (t *Table) compact() {
 func (t *Table) SetStores(stores map[uint64]*metapb.Store, liveStores map[uint64]bool, isComplete bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.isComplete = t.isComplete || isComplete
+	wasComplete := t.isComplete
+	t.isComplete = wasComplete || isComplete
 	if maps.Equal(stores, t.directory.Stores) && maps.Equal(liveStores, t.directory.LiveStores) {
 		return
 	}
@@ -148,7 +150,21 @@ func (t *Table) SetStores(stores map[uint64]*metapb.Store, liveStores map[uint64
 			t.id = generateID()
 		}
 	}
+	if wasComplete && !maps.Equal(liveStores, t.directory.LiveStores) {
+		t.repeatEntries(func(leaderID uint64) bool { return liveStores[leaderID] != t.directory.LiveStores[leaderID] })
+	}
 	t.directory = &metapb.RouteDirectory{Id: generateID(), Stores: maps.Clone(stores), LiveStores: liveStores}
+}
+
+// repeatEntries records a change of each entry whose leader's liveness has changed. A route names only a live
+// leader, and a group without a majority reports no other.
+func (t *Table) repeatEntries(hasChanged func(leaderID uint64) bool) {
+	for _, c := range t.changes {
+		if entry := c.getEntry(); entry != nil && !c.slot.isRemoval && hasChanged(entry.LeaderStoreId) {
+			t.appendChange(c.slot, entry)
+		}
+	}
+	t.compactIfLong()
 }
 
 // Fetch answers request. The response shares the table's entries and directory, so it must not be modified.

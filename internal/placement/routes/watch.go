@@ -55,11 +55,9 @@ func (c *Cache) Watch(ctx context.Context, request *api.WatchRoutesRequest, stor
 
 func buildChanges(page *metapb.RoutePage, directory *metapb.RouteDirectory, version string) *api.RouteChanges {
 	changes := &api.RouteChanges{IsReset: page.IsReset, IsCurrent: page.IsCurrent, Version: version}
+	changes.Routes = append(changes.Routes, BuildLiveRoutes(page.Entries, directory)...)
 	for _, entry := range page.Removed {
 		changes.Removed = append(changes.Removed, &api.Route{Group: entry.Name, GroupId: entry.GroupId})
-	}
-	for _, entry := range page.Entries {
-		changes.Routes = append(changes.Routes, BuildRoute(entry, directory.Stores))
 	}
 	return changes
 }
