@@ -1,16 +1,9 @@
 package cli
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
 	"time"
-
-	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/client"
 )
-
-var emptyDigest = api.ComputeDigest(nil)
 
 // jobStatus is the result of import-status. The pointers are nil without a manifest.
 type jobStatus struct {
@@ -36,7 +29,7 @@ func newJobStatus(jobID string, groups []*jobGroup, hasManifest bool) *jobStatus
 	s, fileCount := &jobStatus{JobID: jobID}, 0
 	for _, g := range groups {
 		s.addGroup(g)
-		fileCount += len(g.files)
+		fileCount += len(g.results)
 	}
 	if hasManifest {
 		s.FileCount, s.IsComplete = &fileCount, new(s.SavedCount == fileCount)
@@ -50,9 +43,9 @@ func (s *jobStatus) addGroup(g *jobGroup) {
 			s.Error = g.err.Error()
 		}
 	}
-	for index, result := range g.results {
+	for _, result := range g.results {
 		totalBytes, withoutSizeCount := &s.RemainingBytes, &s.RemainingWithoutSizeCount
-		switch getStatusState(result) {
+		switch result.getStatusState() {
 		case "saved":
 			s.SavedCount++
 			s.LastSavedUnixMs = max(s.LastSavedUnixMs, result.SavedTime.UnixMilli())
@@ -64,31 +57,15 @@ func (s *jobStatus) addGroup(g *jobGroup) {
 		default:
 			s.UnknownCount++
 		}
-		if sizeBytes := getKnownSize(g.files[index], result); sizeBytes != nil {
+		if sizeBytes := result.getKnownSize(); sizeBytes != nil {
 			*totalBytes += *sizeBytes
 		} else {
 			*withoutSizeCount++
 		}
 		if s.Error == "" && result.Err != nil {
-			s.Error = fmt.Sprintf("%s%s: %v", g.files[index].origin, g.files[index].path, result.Err)
+			s.Error = fmt.Sprintf("%s%s: %v", result.origin, result.path, result.Err)
 		}
 	}
-}
-
-// getStatusState is getPlannedState for import-status, to which a file is unknown if it is ambiguous or cannot be checked.
-func getStatusState(result client.ImportResult) string {
-	if state := getPlannedState(result); state != "refused" && (result.Err == nil || !result.IsAmbiguous) {
-		return state
-	}
-	return "unknown"
-}
-
-// getKnownSize returns nil for an absent source whose record, if it has one, was sent without a size.
-func getKnownSize(file importFile, result client.ImportResult) *int64 {
-	if sizeBytes := cmp.Or(result.SizeBytes, file.getSizeBytes()); sizeBytes > 0 || file.sizeBytes != nil || file.info != nil || bytes.Equal(result.Digest, emptyDigest) {
-		return &sizeBytes
-	}
-	return nil
 }
 
 func (s *jobStatus) String() string {

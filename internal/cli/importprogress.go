@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -19,26 +18,6 @@ import (
 
 // maxFileBars keeps the bars on one screen when hundreds of files are in flight.
 const maxFileBars = 10
-
-// fileOutput holds the JSON fields of every file of an import.
-type fileOutput struct {
-	State     string `json:"state"`
-	Group     string `json:"group"`
-	Path      string `json:"path"`
-	ID        string `json:"id,omitempty"`
-	SizeBytes *int64 `json:"size_bytes"`
-	Digest    string `json:"digest"`
-}
-
-func newFileOutput(file importFile, state string, result client.ImportResult) fileOutput {
-	return fileOutput{State: state, Group: file.group, Path: file.path, ID: file.id, SizeBytes: new(result.SizeBytes), Digest: hex.EncodeToString(result.Digest)}
-}
-
-// importOutput is the JSON form of an imported file.
-type importOutput struct {
-	appendOutput
-	fileOutput
-}
 
 // importProgress prints each file, and draws progress bars if standard
 // error is a terminal.
@@ -141,34 +120,25 @@ func (p *importProgress) finishFile(fileIndex int, result client.ImportResult) {
 	}
 	if result.Err == nil {
 		p.setSentBytes(fileIndex, result.SizeBytes)
-		p.outputError = cmp.Or(p.outputError, p.printFile(p.files[fileIndex], result))
-	} else {
-		p.outputError = cmp.Or(p.outputError, p.printFailure(p.files[fileIndex], result))
 	}
+	p.outputError = cmp.Or(p.outputError, p.printFile(fileResult{p.files[fileIndex], result}))
 }
 
-// printFailure prints every file with --json. As text, it omits those that only the end of the whole import has stopped.
-func (p *importProgress) printFailure(file importFile, result client.ImportResult) error {
-	output := newFileStateOutput(file, "failed", result)
-	switch {
+// printFile prints every file with --json. As text, it omits those that only the end of the whole import has stopped.
+func (p *importProgress) printFile(result fileResult) error {
+	switch output := result.buildOutput("failed"); {
+	case result.Err == nil:
+		if output.State, output.appendOutput = "saved", new(appendOutput(result.AppendResult)); result.Duplicate {
+			output.State = "duplicate"
+		}
+		fallthrough
 	case p.json:
-		return output.print(p.output, true, "")
+		return output.print(p.output, p.json, "")
 	case errors.Is(result.Err, client.ErrNotSent), p.command.Context().Err() != nil:
 		return nil
+	default:
+		return output.print(p.errorOutput, false, "\t"+escapeText(output.Error))
 	}
-	return output.print(p.errorOutput, false, "\t"+escapeText(output.Error))
-}
-
-func (p *importProgress) printFile(file importFile, result client.ImportResult) error {
-	state := "saved"
-	if result.Duplicate {
-		state = "duplicate"
-	}
-	if p.json {
-		return printJSON(p.output, importOutput{appendOutput(result.AppendResult), newFileOutput(file, state, result)})
-	}
-	_, err := fmt.Fprintf(p.output, "%d\t%s\t%s\t%s\n", result.Offset, file.group, state, escapeText(file.path))
-	return err
 }
 
 // close removes the bars and returns the first output error.

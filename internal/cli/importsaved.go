@@ -94,10 +94,9 @@ func (s *keyScan) addFiles(g *jobGroup) {
 		if saved.NameIsId {
 			entry.id = string(saved.Name)
 		}
-		g.files = append(g.files, importFile{importEntry: entry})
-		g.results = append(g.results, client.ImportResult{
+		g.results = append(g.results, fileResult{importFile{importEntry: entry}, client.ImportResult{
 			AppendResult: client.AppendResult{Offset: offset, Duplicate: true},
 			SizeBytes:    int64(saved.GetSizeBytes()), Digest: record.Digest, SavedTime: time.UnixMilli(record.TimeUnixMs),
-		})
+		}})
 	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -41,10 +40,8 @@ type importStatusCommand struct {
 
 // jobGroup is one group's part of a job.
 type jobGroup struct {
-	name  string
-	files []importFile
-	// results has one element for each of files.
-	results []client.ImportResult
+	name    string
+	results []fileResult
 	// err is set if the group could not be read.
 	err error
 }
@@ -151,9 +148,9 @@ func (c *importStatusCommand) getStatus() *jobStatus {
 func (c *importStatusCommand) getAdvice() error {
 	var files []importFile
 	for _, g := range c.groups {
-		for index, result := range g.results {
+		for _, result := range g.results {
 			if result.Conflict != nil && result.Conflict.AcceptsAssumeSaved {
-				files = append(files, importFile{importEntry: importEntry{path: g.files[index].path, override: override{assumption: client.AssumeSaved}}})
+				files = append(files, importFile{importEntry: importEntry{path: result.path, override: override{assumption: client.AssumeSaved}}})
 			}
 		}
 	}
@@ -216,10 +213,13 @@ func (c *importStatusCommand) scanGroups(ctx context.Context, scansAll bool) (ha
 	)
 	for index, g := range groups {
 		previous := previousGroups[g.name]
-		if !scansAll && len(previous.files) == len(g.files) && !slices.ContainsFunc(previous.results, func(result client.ImportResult) bool { return !result.Duplicate }) {
+		if !scansAll && len(previous.results) == len(g.results) && !slices.ContainsFunc(previous.results, func(result fileResult) bool { return !result.Duplicate }) {
 			groups[index], hasSkipped = previous, true
-		} else {
-			scannedGroups, files = append(scannedGroups, g), append(files, g.files...)
+			continue
+		}
+		scannedGroups = append(scannedGroups, g)
+		for _, result := range g.results {
+			files = append(files, result.importFile)
 		}
 	}
 	c.objectCache.startScan(ctx, files, scansAll)
@@ -228,13 +228,12 @@ func (c *importStatusCommand) scanGroups(ctx context.Context, scansAll bool) (ha
 		return hasSkipped, err // The previous scan says more than an interrupted one.
 	}
 	for _, g := range scannedGroups {
-		g.results, results = results[:len(g.files)], results[len(g.files):]
-		for index, result := range g.results {
-			if !result.Duplicate {
-				c.objectCache.infos.Delete(g.files[index].path)
+		for index := range g.results {
+			result := &g.results[index]
+			if result.ImportResult, results = results[0], results[1:]; !result.Duplicate {
+				c.objectCache.infos.Delete(result.path)
 			}
-			isUnavailable := api.GetCode(result.Err) == api.Code_CODE_UNAVAILABLE || api.GetCode(result.Err) == api.Code_CODE_TIMEOUT
-			if isUnavailable && result.Conflict == nil && g.files[index].err == nil && !errors.Is(result.Err, client.ErrStoreUnavailable) {
+			if result.getPlannedState() == "unknown" && result.Conflict == nil && result.err == nil && !errors.Is(result.Err, client.ErrStoreUnavailable) {
 				g.err = cmp.Or(g.err, result.Err)
 			}
 		}
@@ -251,7 +250,7 @@ func groupFiles(files []importFile) (groups []*jobGroup) {
 			groupsByName[file.group] = &jobGroup{name: file.group}
 			groups = append(groups, groupsByName[file.group])
 		}
-		groupsByName[file.group].files = append(groupsByName[file.group].files, file)
+		groupsByName[file.group].results = append(groupsByName[file.group].results, fileResult{importFile: file})
 	}
 	return groups
 }
@@ -262,9 +261,9 @@ func (c *importStatusCommand) printFiles() error {
 	}
 	writer := bufio.NewWriter(watchedWriter{c.command.OutOrStdout(), c.watchdog})
 	for _, g := range c.groups {
-		for index, result := range g.results {
-			output := newFileStateOutput(g.files[index], getStatusState(result), result)
-			output.SizeBytes = getKnownSize(g.files[index], result)
+		for _, result := range g.results {
+			output := result.buildOutput(result.getStatusState())
+			output.SizeBytes = result.getKnownSize()
 			_ = output.print(writer, c.json, "") // The writer's error is sticky.
 		}
 	}

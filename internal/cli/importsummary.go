@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,35 @@ func (c *importCommand) summarize(results []client.ImportResult, elapsed time.Du
 			formatSize(savedBytes), elapsed.Round(time.Millisecond), formatSize(uint64(float64(savedBytes)/elapsed.Seconds())), duplicateCount)
 	}
 	return err
+}
+
+// runDry prints the plan of each file and their totals, and returns the failures.
+func (c *importCommand) runDry(ctx context.Context, logClient *client.Client) error {
+	plan, err := logClient.PlanImport(ctx, c.buildRequestsWithEpochs(), c.options)
+	if err != nil {
+		return err
+	}
+	results, _ := plan.Results() // Each result has its own error.
+	writer, counts := bufio.NewWriter(c.command.OutOrStdout()), map[string]int{}
+	for index, file := range c.files {
+		if c.createsGroups && api.GetCode(results[index].Err) == api.Code_CODE_GROUP_NOT_FOUND {
+			results[index].Err = nil
+			if epoch := c.getEpoch(file); epoch != 0 && !c.options.IgnoreFences {
+				results[index].Err = api.Refusedf(api.Code_CODE_FENCED, "the new group %q would be at writer epoch 0, not %d", file.group, epoch)
+			}
+		}
+		result := fileResult{file, results[index]}
+		counts[result.getPlannedState()]++
+		_ = result.buildOutput(result.getPlannedState()).print(writer, c.json, "") // The writer's error is sticky.
+	}
+	if err := writer.Flush(); err != nil {
+		return err
+	}
+	if !c.json {
+		fmt.Fprintf(c.report, "dry run: %d files are saved, %d missing, %d in conflict and %d refused\n",
+			counts["saved"], counts["missing"], counts["conflict"], counts["refused"])
+	}
+	return c.joinFailures(results, true)
 }
 
 // joinFailures returns the mistakes of single files, and each group's first other failure, which its later files share.
