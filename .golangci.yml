@@ -24,7 +24,7 @@ linters:
               desc: use package raftgroup; the library is only the oracle of its tests
         # Imports point downwards: each layer denies those above it.
         foundation-layer:
-          files: ["!$test", "**/internal/clock/**", "**/internal/dial/**", "**/internal/localfile/**", "**/internal/localpath/**", "**/internal/memory/**", "**/internal/pb/**", "**/internal/rpc/**", "**/internal/scheduler/**", "**/internal/wakeup/**", "**/internal/importer/**", "**/internal/health/**", "**/internal/security/**", "**/internal/job/**"]
+          files: ["!$test", "**/internal/clock/**", "**/internal/dial/**", "**/internal/localfile/**", "**/internal/localpath/**", "**/internal/memory/**", "**/internal/parallel/**", "**/internal/pb/**", "**/internal/rpc/**", "**/internal/scheduler/**", "**/internal/wakeup/**", "**/internal/importer/**", "**/internal/health/**", "**/internal/security/**", "**/internal/job/**"]
           deny:
             - pkg: github.com/milvale/sidelog/internal/storage
             - pkg: github.com/milvale/sidelog/internal/replica

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -14,26 +13,22 @@ import (
 
 func newBackupCommand(options *globalOptions) *cobra.Command {
 	var save backup.SaveOptions
-	command := &cobra.Command{
-		Use:   "backup DIR [GROUP...]",
-		Short: "Add a generation with copies of groups (default: all) to a directory",
-		Long: "Add a generation to DIR, with each group as of one point in its log. It shares unchanged data with\n" +
-			"the earlier generations and replaces none; only 'generation prune' removes them. If a group is\n" +
-			"unavailable, the others are saved in a partial generation and the command fails.",
-		Args: requireArgs(1, math.MaxInt),
-		RunE: func(command *cobra.Command, args []string) error {
-			save.Groups, save.Timeout = args[1:], options.timeout
-			if len(save.Groups) > 0 && save.Prefix != "" {
-				return errors.New("expected either GROUP... or --prefix")
-			}
-			directory, err := backup.NewDirectory(vfs.Default, args[0])
-			if err := errors.Join(err, validateGroupNames(save.Groups)); err != nil {
-				return err
-			}
-			return options.runBackupClient(command, "added generation", func(ctx context.Context, s *session) (backup.Result, error) {
-				return directory.Save(ctx, s.client, save)
-			})
-		},
+	command := newCommand("backup DIR [GROUP...]", "Add a generation with copies of groups (default: all) to a directory")
+	command.Long = "Add a generation to DIR, with each group as of one point in its log. It shares unchanged data with\n" +
+		"the earlier generations and replaces none; only 'generation prune' removes them. If a group is\n" +
+		"unavailable, the others are saved in a partial generation and the command fails."
+	command.RunE = func(command *cobra.Command, args []string) error {
+		save.Groups, save.Timeout = args[1:], options.timeout
+		if len(save.Groups) > 0 && save.Prefix != "" {
+			return errors.New("expected either GROUP... or --prefix")
+		}
+		directory, err := backup.NewDirectory(vfs.Default, args[0])
+		if err := errors.Join(err, validateGroupNames(save.Groups)); err != nil {
+			return err
+		}
+		return options.runBackupClient(command, "added generation", func(ctx context.Context, s *session) (backup.Result, error) {
+			return directory.Save(ctx, s.client, save)
+		})
 	}
 	command.Flags().StringVar(&save.Prefix, "prefix", "", "copy only the groups whose name starts with this")
 	command.Flags().BoolVar(&save.AcceptReplaced, "accept-replaced", false,
@@ -46,36 +41,32 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 		restore   backup.RestoreOptions
 		retention retentionFlags
 	)
-	command := &cobra.Command{
-		Use:   "restore DIR [GROUP...]",
-		Short: "Create groups (default: all) from a backup, with their former offsets and new IDs",
-		Long: "Create groups from the latest complete generation. An existing group is never overwritten, and a\n" +
-			"rerun continues an interrupted restore. A group whose retention would drop records at once is refused\n" +
-			"without --allow-drop. The retention flags replace the saved policy. A restore also brings back the\n" +
-			"revoked certificates and, if it restores all groups into a cluster without any, the default retention\n" +
-			"and the settings of import jobs.",
-		Args: requireArgs(1, math.MaxInt),
-		RunE: func(command *cobra.Command, args []string) (err error) {
-			restore.Groups, restore.Timeout = args[1:], options.timeout
-			if restore.Retention, err = retention.buildPolicy(); err != nil {
-				return err
-			}
-			directory, err := backup.NewDirectory(vfs.Default, args[0])
-			if restore.NewName != "" {
-				err = errors.Join(err, validateGroupNames([]string{restore.NewName}))
-			}
-			if err := errors.Join(err, validateGroupNames(restore.Groups)); err != nil {
-				return err
-			}
-			opened, err := directory.OpenRestore(restore)
-			if err != nil {
-				return err
-			}
-			defer opened.Close()
-			return options.runBackupClient(command, "restored generation", func(ctx context.Context, s *session) (backup.Result, error) {
-				return opened.Run(ctx, s.client)
-			})
-		},
+	command := newCommand("restore DIR [GROUP...]", "Create groups (default: all) from a backup, with their former offsets and new IDs")
+	command.Long = "Create groups from the latest complete generation. An existing group is never overwritten, and a\n" +
+		"rerun continues an interrupted restore. A group whose retention would drop records at once is refused\n" +
+		"without --allow-drop. The retention flags replace the saved policy. A restore also brings back the\n" +
+		"revoked certificates and, if it restores all groups into a cluster without any, the default retention\n" +
+		"and the settings of import jobs."
+	command.RunE = func(command *cobra.Command, args []string) (err error) {
+		restore.Groups, restore.Timeout = args[1:], options.timeout
+		if restore.Retention, err = retention.buildPolicy(); err != nil {
+			return err
+		}
+		directory, err := backup.NewDirectory(vfs.Default, args[0])
+		if restore.NewName != "" {
+			err = errors.Join(err, validateGroupNames([]string{restore.NewName}))
+		}
+		if err := errors.Join(err, validateGroupNames(restore.Groups)); err != nil {
+			return err
+		}
+		opened, err := directory.OpenRestore(restore)
+		if err != nil {
+			return err
+		}
+		defer opened.Close()
+		return options.runBackupClient(command, "restored generation", func(ctx context.Context, s *session) (backup.Result, error) {
+			return opened.Run(ctx, s.client)
+		})
 	}
 	flags := command.Flags()
 	flags.StringVar(&restore.NewName, "as", "", "restore one group under this `name`")

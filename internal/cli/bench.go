@@ -20,34 +20,30 @@ import (
 func newBenchCommand(options *globalOptions) *cobra.Command {
 	config := bench.NewConfig()
 	var flood string
-	command := &cobra.Command{
-		Use:   "bench",
-		Short: "Measure import goodput and small-write latency, and check every result",
-		Long:  benchHelp,
-		Example: "  sidelog bench --duration 60s\n" +
-			"  sidelog bench --imports-in-flight 0 --small-in-flight 16384\n" +
-			"  sidelog bench --duration 30s --fault power-loss --fault-at 10s --fault-duration 5s",
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			config.Progress = command.ErrOrStderr()
-			if err := applyLoadDefaults(command.Flags(), flood, &config); err != nil {
-				return err
-			}
-			if command.Flags().Changed("addr") {
-				config.Addresses, config.ClusterID = options.addresses, options.clusterID
-			}
-			if config.TLS, err = options.loadTLS(); err != nil {
-				return err
-			}
-			if config.HasEmulatedLinks() && !devcluster.IsIsolated() {
-				return rerunIsolated(command, config)
-			}
-			report, err := bench.Run(command.Context(), config)
-			if report == nil {
-				return err
-			}
-			return errors.Join(options.printBenchReport(command, report), err)
-		},
+	command := newCommand("bench", "Measure import goodput and small-write latency, and check every result")
+	command.Long = benchHelp
+	command.Example = "  sidelog bench --duration 60s\n" +
+		"  sidelog bench --imports-in-flight 0 --small-in-flight 16384\n" +
+		"  sidelog bench --duration 30s --fault power-loss --fault-at 10s --fault-duration 5s"
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		config.Progress = command.ErrOrStderr()
+		if err := applyLoadDefaults(command.Flags(), flood, &config); err != nil {
+			return err
+		}
+		if command.Flags().Changed("addr") {
+			config.Addresses, config.ClusterID = options.addresses, options.clusterID
+		}
+		if config.TLS, err = options.loadTLS(); err != nil {
+			return err
+		}
+		if config.HasEmulatedLinks() && !devcluster.IsIsolated() {
+			return rerunIsolated(command, config)
+		}
+		report, err := bench.Run(command.Context(), config)
+		if report == nil {
+			return err
+		}
+		return errors.Join(options.printBenchReport(command, report), err)
 	}
 	options.addClientFlags(command)
 	addWorkloadFlags(command.Flags(), &config)
@@ -230,28 +226,24 @@ func addStartTimeFlag(flags *pflag.FlagSet, startAt *time.Time) {
 
 func newBenchLinkCommand(options *globalOptions) *cobra.Command {
 	var probe bench.LinkProbe
-	command := &cobra.Command{
-		Use:   "link OWN_IP:PORT PEER_IP:PORT...",
-		Short: "Measure what plain TCP carries between machines, for --link-bandwidth",
-		Long: "Run it on each machine at the same time. It sends test bytes to the peers and counts\n" +
-			"those that they send; it closes connections from any other IP. The peers may include\n" +
-			"the own address, so that all machines can use one list.",
-		Example: "  sidelog bench link 10.0.0.1:7500 10.0.0.{1..30}:7500 --start-at \"$UNIX_SECONDS\"",
-		Args:    cobra.MinimumNArgs(2),
-		RunE: func(command *cobra.Command, args []string) (err error) {
-			addresses := make([]netip.AddrPort, len(args))
-			for index, text := range args {
-				if addresses[index], err = netip.ParseAddrPort(text); err != nil {
-					return fmt.Errorf("address %q is not IP:PORT: %w", text, err)
-				}
+	command := newCommand("link OWN_IP:PORT PEER_IP:PORT...", "Measure what plain TCP carries between machines, for --link-bandwidth")
+	command.Long = "Run it on each machine at the same time. It sends test bytes to the peers and counts\n" +
+		"those that they send; it closes connections from any other IP. The peers may include\n" +
+		"the own address, so that all machines can use one list."
+	command.Example = "  sidelog bench link 10.0.0.1:7500 10.0.0.{1..30}:7500 --start-at \"$UNIX_SECONDS\""
+	command.RunE = func(command *cobra.Command, args []string) (err error) {
+		addresses := make([]netip.AddrPort, len(args))
+		for index, text := range args {
+			if addresses[index], err = netip.ParseAddrPort(text); err != nil {
+				return fmt.Errorf("address %q is not IP:PORT: %w", text, err)
 			}
-			probe.Own, probe.Peers = addresses[0], addresses[1:]
-			result, err := probe.Run(command.Context())
-			if err != nil {
-				return err
-			}
-			return options.printResult(command, result, "sent %.0f MiB/s, received %.0f MiB/s", result.SentMiBPerSecond, result.ReceivedMiBPerSecond)
-		},
+		}
+		probe.Own, probe.Peers = addresses[0], addresses[1:]
+		result, err := probe.Run(command.Context())
+		if err != nil {
+			return err
+		}
+		return options.printResult(command, result, "sent %.0f MiB/s, received %.0f MiB/s", result.SentMiBPerSecond, result.ReceivedMiBPerSecond)
 	}
 	command.Flags().DurationVar(&probe.Duration, "duration", 10*time.Second, "length of the measurement, after a tenth as much warm-up")
 	addStartTimeFlag(command.Flags(), &probe.StartAt)
@@ -259,25 +251,22 @@ func newBenchLinkCommand(options *globalOptions) *cobra.Command {
 }
 
 func newBenchMergeCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "merge FILE...",
-		Short: "Combine the --json reports of all clients of one run",
-		Args:  cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, paths []string) error {
-			parts := make([]bench.Measurements, len(paths))
-			for index, path := range paths {
-				var err error
-				if parts[index], err = bench.ReadMeasurements(path); err != nil {
-					return err
-				}
-			}
-			report, err := bench.Merge(parts)
-			if err != nil {
+	command := newCommand("merge FILE...", "Combine the --json reports of all clients of one run")
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		parts := make([]bench.Measurements, len(paths))
+		for index, path := range paths {
+			var err error
+			if parts[index], err = bench.ReadMeasurements(path); err != nil {
 				return err
 			}
-			return options.printBenchReport(command, report)
-		},
+		}
+		report, err := bench.Merge(parts)
+		if err != nil {
+			return err
+		}
+		return options.printBenchReport(command, report)
 	}
+	return command
 }
 
 // printBenchReport returns an error if the run found any.

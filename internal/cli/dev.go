@@ -40,25 +40,23 @@ func newDevCommand(options *globalOptions) *cobra.Command {
 		config       devcluster.Config
 		maxDiskBytes int64
 	)
-	command := &cobra.Command{
-		Use:   "dev [flags] [-- SERVE_FLAGS]",
-		Short: "Run a local cluster in the foreground",
-		Long: "Run a local cluster of 'serve' processes in the foreground, reusing the data in --dir.\n" +
-			"Once all nodes are ready, DIR/cluster.json lists each node's address, dir, pid and command.\n" +
-			"A node that exits is not restarted; running its command restarts it.",
-		RunE: func(command *cobra.Command, args []string) error {
-			if len(args) > 0 && command.ArgsLenAtDash() != 0 {
-				return fmt.Errorf("unknown command %q for %q", args[0], command.CommandPath())
-			}
-			if maxDiskBytes > 0 {
-				config.ExtraArgs = append(config.ExtraArgs, "--max-disk", strconv.FormatInt(maxDiskBytes, 10))
-			}
-			config.ExtraArgs = append(config.ExtraArgs, args...)
-			if !command.Flags().Changed("nodes") {
-				config.NodeCount = max(config.NodeCount, devcluster.CountNodeDirectories(config.Directory))
-			}
-			return runDev(command, options, config)
-		},
+	command := newCommand("dev [flags] [-- SERVE_FLAGS]", "Run a local cluster in the foreground")
+	command.Args = cobra.ArbitraryArgs
+	command.Long = "Run a local cluster of 'serve' processes in the foreground, reusing the data in --dir.\n" +
+		"Once all nodes are ready, DIR/cluster.json lists each node's address, dir, pid and command.\n" +
+		"A node that exits is not restarted; running its command restarts it."
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if len(args) > 0 && command.ArgsLenAtDash() != 0 {
+			return fmt.Errorf("unknown command %q for %q", args[0], command.CommandPath())
+		}
+		if maxDiskBytes > 0 {
+			config.ExtraArgs = append(config.ExtraArgs, "--max-disk", strconv.FormatInt(maxDiskBytes, 10))
+		}
+		config.ExtraArgs = append(config.ExtraArgs, args...)
+		if !command.Flags().Changed("nodes") {
+			config.NodeCount = max(config.NodeCount, devcluster.CountNodeDirectories(config.Directory))
+		}
+		return runDev(command, options, config)
 	}
 	command.PersistentFlags().StringVar(&config.Directory, "dir", "sidelog-dev", "`directory` of the cluster's data and logs")
 	flags := command.Flags()
@@ -142,26 +140,23 @@ func findClusterNode(directory, indexOrAddress string) (clusterFileNode, error) 
 }
 
 func newPowerCutCommand(options *globalOptions, directory *string) *cobra.Command {
-	return &cobra.Command{
-		Use:   "power-cut NODE",
-		Short: "Simulate a power loss on one node of 'dev --fault-layer'",
-		Long: "Discard a seeded part of a node's unsynced writes and end its process.\n" +
-			"NODE is an index from 0 or an address. Running the node's command from cluster.json restarts it.",
-		Args: requireArgs(1, 1),
-		RunE: func(command *cobra.Command, args []string) error {
-			node, err := findClusterNode(*directory, args[0])
-			if err != nil {
-				return err
-			}
-			ctx, cancel := context.WithTimeout(command.Context(), defaultTimeout)
-			defer cancel()
-			if err := faultfs.NewControl(node.Address).PowerLoss(ctx); err != nil {
-				return fmt.Errorf("cut the power of %s, which must be running with --fault-layer: %w", node.Address, err)
-			}
-			if err := pollUntil(ctx, func() (bool, error) { return probeListener(ctx, node.Address) != nil, ctx.Err() }); err != nil {
-				return fmt.Errorf("wait for %s to exit: %w", node.Address, err)
-			}
-			return options.printResult(command, node, "%s lost power; restart it with: %s", node.Address, strings.Join(node.Command, " "))
-		},
+	command := newCommand("power-cut NODE", "Simulate a power loss on one node of 'dev --fault-layer'")
+	command.Long = "Discard a seeded part of a node's unsynced writes and end its process.\n" +
+		"NODE is an index from 0 or an address. Running the node's command from cluster.json restarts it."
+	command.RunE = func(command *cobra.Command, args []string) error {
+		node, err := findClusterNode(*directory, args[0])
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), defaultTimeout)
+		defer cancel()
+		if err := faultfs.NewControl(node.Address).PowerLoss(ctx); err != nil {
+			return fmt.Errorf("cut the power of %s, which must be running with --fault-layer: %w", node.Address, err)
+		}
+		if err := pollUntil(ctx, func() (bool, error) { return probeListener(ctx, node.Address) != nil, ctx.Err() }); err != nil {
+			return fmt.Errorf("wait for %s to exit: %w", node.Address, err)
+		}
+		return options.printResult(command, node, "%s lost power; restart it with: %s", node.Address, strings.Join(node.Command, " "))
 	}
+	return command
 }

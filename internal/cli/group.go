@@ -12,10 +12,10 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/parallel"
 )
 
 func newGroupCommand(options *globalOptions) *cobra.Command {
@@ -130,24 +130,14 @@ func newGroupListCommand(options *globalOptions) *cobra.Command {
 func printRoutes(s *session, routes []*api.Route) error {
 	output := bufio.NewWriterSize(s.command.OutOrStdout(), 64<<10)
 	if s.json {
-		chunks := slices.Collect(slices.Chunk(routes, 1000))
-		encoded := make([][]byte, len(chunks))
-		var encodings errgroup.Group
-		encodings.SetLimit(runtime.GOMAXPROCS(0))
-		for index, chunk := range chunks {
-			encodings.Go(func() error {
-				var objects []any
-				for _, route := range chunk {
-					objects = append(objects, convertRoute(route))
-				}
-				array, err := json.Marshal(objects)
-				encoded[index] = bytes.Trim(array, "[]")
-				return err
-			})
-		}
-		if err := encodings.Wait(); err != nil {
-			return err
-		}
+		encoded := parallel.Map(slices.Collect(slices.Chunk(routes, 1000)), runtime.GOMAXPROCS(0), func(chunk []*api.Route) []byte {
+			var objects []any
+			for _, route := range chunk {
+				objects = append(objects, convertRoute(route))
+			}
+			array, _ := json.Marshal(objects) // A route has no value without an encoding.
+			return bytes.Trim(array, "[]")
+		})
 		fmt.Fprintf(output, "{\"groups\":[%s]}\n", bytes.Join(encoded, []byte(",")))
 		return output.Flush()
 	}

@@ -9,10 +9,10 @@ import (
 	"sync"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/parallel"
 )
 
 const maxGroupChangesInFlight = 256
@@ -64,27 +64,20 @@ func (g *groupSelector) openGroups(ctx context.Context, s *session, names []stri
 // changeGroups calls change concurrently, and prints each result with --json and otherwise its line.
 // One group's failure does not stop the others.
 func changeGroups(ctx context.Context, s *session, groups []*client.Group, change func(*client.Group) (result any, line string, err error)) error {
-	var (
-		workers errgroup.Group
-		mutex   sync.Mutex
-		errs    []error
-	)
-	workers.SetLimit(maxGroupChangesInFlight)
-	for _, group := range groups {
-		workers.Go(func() error {
-			result, line, err := change(group)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if err == nil {
-				return s.print(result, "%s", line)
-			}
-			if errs = append(errs, fmt.Errorf("group %s: %w", group.Name(), err)); ctx.Err() == nil {
-				s.watchdog.reportProgress()
-			}
-			return nil
-		})
-	}
-	outputError := workers.Wait()
+	var mutex sync.Mutex
+	var errs []error
+	outputError := parallel.ForEach(groups, maxGroupChangesInFlight, func(group *client.Group) error {
+		result, line, err := change(group)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if err == nil {
+			return s.print(result, "%s", line)
+		}
+		if errs = append(errs, fmt.Errorf("group %s: %w", group.Name(), err)); ctx.Err() == nil {
+			s.watchdog.reportProgress()
+		}
+		return nil
+	})
 	if len(errs) > 0 {
 		return errors.Join(fmt.Errorf("%d of %d groups failed:\n%w", len(errs), len(groups), joinFirstErrors(errs)), outputError)
 	}

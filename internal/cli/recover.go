@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/parallel"
 )
 
 const (
@@ -80,36 +80,32 @@ func recoverGroups(ctx context.Context, s *session, template *api.RecoverGroupRe
 	}
 	s.disableDefaultTimeout() // Copying a log reports no progress.
 	var (
-		workers errgroup.Group
 		mutex   sync.Mutex
 		errs    []error
 		results []*api.RecoverGroupResponse
 	)
-	workers.SetLimit(maxRecoveriesInFlight)
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
-		workers.Go(func() error {
-			request := template.CloneVT()
-			request.Group, request.GroupId = name, groupIDs[name]
-			response, err := s.client.RecoverGroup(ctx, request)
-			replacementID := findReplacement(ctx, s, request, err)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if replacementID != 0 {
-				results = append(results, &api.RecoverGroupResponse{Group: name, GroupId: replacementID})
-				return s.print(map[string]any{"group": name, "former_group_id": request.GroupId, "group_id": replacementID},
-					"group %s (ID %d) now has ID %d; the response was lost, so see the meta leader's log for the kept offsets", name, request.GroupId, replacementID)
-			}
-			if err == nil {
-				results = append(results, response)
-				return s.print(response, "%s", describeRecovery(response))
-			}
-			if !isAll || api.GetCode(err) != api.Code_CODE_CONFLICT {
-				errs = append(errs, fmt.Errorf("recover group %s: %w", name, err))
-			}
-			return nil
-		})
-	}
-	switch err := errors.Join(workers.Wait(), joinFirstErrors(errs)); {
+	outputError := parallel.ForEach(slices.Compact(slices.Sorted(slices.Values(names))), maxRecoveriesInFlight, func(name string) error {
+		request := template.CloneVT()
+		request.Group, request.GroupId = name, groupIDs[name]
+		response, err := s.client.RecoverGroup(ctx, request)
+		replacementID := findReplacement(ctx, s, request, err)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if replacementID != 0 {
+			results = append(results, &api.RecoverGroupResponse{Group: name, GroupId: replacementID})
+			return s.print(map[string]any{"group": name, "former_group_id": request.GroupId, "group_id": replacementID},
+				"group %s (ID %d) now has ID %d; the response was lost, so see the meta leader's log for the kept offsets", name, request.GroupId, replacementID)
+		}
+		if err == nil {
+			results = append(results, response)
+			return s.print(response, "%s", describeRecovery(response))
+		}
+		if !isAll || api.GetCode(err) != api.Code_CODE_CONFLICT {
+			errs = append(errs, fmt.Errorf("recover group %s: %w", name, err))
+		}
+		return nil
+	})
+	switch err := errors.Join(outputError, joinFirstErrors(errs)); {
 	case err != nil:
 		return err
 	case len(results) == 0:

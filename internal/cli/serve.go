@@ -23,21 +23,17 @@ func newServeCommand() *cobra.Command {
 		logFormat, logLevel string
 		maxProcs            int
 	)
-	command := &cobra.Command{
-		Use:   "serve --dir DIR --listen ADDR --join ADDRS",
-		Short: "Run one node",
-		Long: "Run one node. A new cluster also needs one 'sidelog init'.\n" +
-			"SIGINT or SIGTERM hands the node's leaderships over and then stops it.",
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			var err error
-			if config.Logger, err = newLogger(command.ErrOrStderr(), logFormat, logLevel); err != nil {
-				return err
-			}
-			// GOMAXPROCS(0) changes nothing, so a smaller machine keeps following its cgroup's limit.
-			runtime.GOMAXPROCS(chooseMaxProcs(maxProcs, os.Getenv("GOMAXPROCS"), runtime.GOMAXPROCS(0)))
-			return server.Run(command.Context(), config)
-		},
+	command := newCommand("serve --dir DIR --listen ADDR --join ADDRS", "Run one node")
+	command.Long = "Run one node. A new cluster also needs one 'sidelog init'.\n" +
+		"SIGINT or SIGTERM hands the node's leaderships over and then stops it."
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var err error
+		if config.Logger, err = newLogger(command.ErrOrStderr(), logFormat, logLevel); err != nil {
+			return err
+		}
+		// GOMAXPROCS(0) changes nothing, so a smaller machine keeps following its cgroup's limit.
+		runtime.GOMAXPROCS(chooseMaxProcs(maxProcs, os.Getenv("GOMAXPROCS"), runtime.GOMAXPROCS(0)))
+		return server.Run(command.Context(), config)
 	}
 	flags := command.Flags()
 	flags.StringVar(&config.Directory, "dir", "", "data `directory` (required)")

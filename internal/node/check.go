@@ -13,9 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/storage/identity"
@@ -203,28 +203,23 @@ func (r *FsckReport) checkTables(store *logstore.Store) error {
 func (r *FsckReport) checkReplicas(d *identity.Directory, store *logstore.Store) error {
 	groupIDs, err := store.ListGroups()
 	var mutex sync.Mutex
-	var checks errgroup.Group
-	checks.SetLimit(runtime.GOMAXPROCS(0))
-	for _, groupID := range groupIDs {
-		checks.Go(func() error {
-			check, err := store.Recount(groupID, 0, 0, func(reference sidestore.Reference) (uint64, error) { return checkFile(d, reference) })
-			mutex.Lock()
-			defer mutex.Unlock()
-			r.ReplicaCount++
-			r.SideFileCount += check.GetSideFileCount()
-			r.VerifiedBytes += check.GetVerifiedBytes()
-			r.DanglingCount += check.GetDanglingCount()
-			r.DamagedCount += check.GetDamagedCount()
-			r.DriftBytes += check.GetDriftBytes()
-			r.addErrors(check.GetErrors()...)
-			r.addDamagedEntries(groupID, check.GetDamagedEntries())
-			if err != nil {
-				r.addErrors(fmt.Sprintf("group %d cannot be checked: %v", groupID, err))
-			}
-			return nil
-		})
-	}
-	return errors.Join(err, checks.Wait())
+	return errors.Join(err, parallel.ForEach(groupIDs, runtime.GOMAXPROCS(0), func(groupID uint64) error {
+		check, err := store.Recount(groupID, 0, 0, func(reference sidestore.Reference) (uint64, error) { return checkFile(d, reference) })
+		mutex.Lock()
+		defer mutex.Unlock()
+		r.ReplicaCount++
+		r.SideFileCount += check.GetSideFileCount()
+		r.VerifiedBytes += check.GetVerifiedBytes()
+		r.DanglingCount += check.GetDanglingCount()
+		r.DamagedCount += check.GetDamagedCount()
+		r.DriftBytes += check.GetDriftBytes()
+		r.addErrors(check.GetErrors()...)
+		r.addDamagedEntries(groupID, check.GetDamagedEntries())
+		if err != nil {
+			r.addErrors(fmt.Sprintf("group %d cannot be checked: %v", groupID, err))
+		}
+		return nil
+	}))
 }
 
 // checkFile compares a whole file with its digest, apart from the side store and its chunk checksums.

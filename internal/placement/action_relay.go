@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -30,7 +31,7 @@ func (l *leader) findRelayRoute(ctx context.Context, groupID uint64) relayRoute 
 	routes := l.listRelayRoutes(groupID)
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	isLeading := mapConcurrently(routes, actionConcurrency, func(route relayRoute) bool {
+	isLeading := parallel.Map(routes, actionConcurrency, func(route relayRoute) bool {
 		batch := &control.Batch{StoreID: route.leaderID, Address: route.leaderAddress, Actions: []*metapb.Action{{Kind: metapb.Action_KIND_DESCRIBE, GroupId: groupID}}}
 		isLeader := l.service.sendActionsVia(ctx, batch, route.relayAddress)[0].Replica.GetLeaderStoreId() == route.leaderID
 		if isLeader {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -57,7 +58,7 @@ func (s *Service) runActions(ctx context.Context, actions []*metapb.Action) []*m
 	case metapb.Action_KIND_CAMPAIGN:
 		return s.runCampaigns(ctx, actions)
 	default:
-		return mapConcurrently(actions, actionConcurrency, func(action *metapb.Action) *metapb.ActionResult { return s.runAction(ctx, action) })
+		return parallel.Map(actions, actionConcurrency, func(action *metapb.Action) *metapb.ActionResult { return s.runAction(ctx, action) })
 	}
 }
 
@@ -69,7 +70,7 @@ func (s *Service) runCreations(ctx context.Context, actions []*metapb.Action) []
 	if err := s.node.CreateReplicas(ctx, configs); err != nil {
 		return repeatResult(err, len(actions))
 	}
-	return mapConcurrently(configs, actionConcurrency, func(config *pb.Descriptor) *metapb.ActionResult {
+	return parallel.Map(configs, actionConcurrency, func(config *pb.Descriptor) *metapb.ActionResult {
 		tombstone, err := s.node.GetTombstone(ctx, config.GroupId)
 		member := config.FindStore(s.node.StoreID())
 		return &metapb.ActionResult{IsRemoved: member != nil && member.ReplicaId <= tombstone, Error: api.AsError(err)}

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -40,7 +41,7 @@ func (s *Service) searchAddresses(ctx context.Context) {
 		sampleAddresses(s.listMetaAddresses(ctx), addressSourceCount),
 		sampleAddresses(slices.Collect(maps.Values(s.node.ListAddresses())), addressSourceCount))
 	slices.Sort(sources)
-	answers := mapConcurrently(slices.Compact(sources), storeConcurrency, func(address string) *metapb.Identity {
+	answers := parallel.Map(slices.Compact(sources), storeConcurrency, func(address string) *metapb.Identity {
 		identity, _ := s.probe(ctx, address, &metapb.ProbeRequest{IsRecovery: true}) // nil if unreachable
 		return identity
 	})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -18,7 +19,7 @@ func (l *leader) probeUnknownStores(ctx context.Context) {
 	for {
 		var addresses map[uint64]string
 		l.inspect(func(c *control.Controller) { addresses = c.ListUnknownStores() })
-		mapConcurrently(slices.Collect(maps.Keys(addresses)), storeConcurrency, func(storeID uint64) error {
+		parallel.Map(slices.Collect(maps.Keys(addresses)), storeConcurrency, func(storeID uint64) error {
 			l.service.connections.reconnect(ctx, addresses[storeID])
 			identity, err := l.service.probe(ctx, addresses[storeID], &metapb.ProbeRequest{})
 			l.inspect(func(c *control.Controller) {

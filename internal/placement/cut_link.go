@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
 	"github.com/milvale/sidelog/internal/placement/metapb"
@@ -116,7 +117,7 @@ func (s *Service) reachesMoreStores(ctx context.Context, peerID uint64, storeIDs
 }
 
 func (s *Service) countReachableStores(ctx context.Context, storeIDs []uint64) (storeCount uint32) {
-	for _, isReachable := range mapConcurrently(storeIDs, storeConcurrency, func(storeID uint64) bool {
+	for _, isReachable := range parallel.Map(storeIDs, storeConcurrency, func(storeID uint64) bool {
 		address := s.getAddress(storeID)
 		if isOwn := storeID == s.node.StoreID(); isOwn || address == "" {
 			return isOwn

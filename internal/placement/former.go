@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
@@ -161,7 +162,7 @@ func (s *Service) findSuccessors(ctx context.Context, storeIDs []uint64) []logme
 		}
 	}
 	addresses = append(addresses, sampleAddresses(otherAddresses, 1)...)
-	return slices.DeleteFunc(mapConcurrently(addresses, storeConcurrency, func(address string) logmerge.Source {
+	return slices.DeleteFunc(parallel.Map(addresses, storeConcurrency, func(address string) logmerge.Source {
 		identity, err := s.probe(ctx, address, &metapb.ProbeRequest{})
 		if err != nil || identity.ClusterId != s.node.ClusterID() || slices.Contains(storeIDs, identity.StoreId) {
 			return nil

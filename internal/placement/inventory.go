@@ -11,6 +11,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/health"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
@@ -70,7 +71,7 @@ func (s *Service) takeInventory(ctx context.Context, addresses map[uint64]string
 func callStores[Response any](s *Service, addresses map[uint64]string, call func(metapb.PeerClient, *metapb.Recipient) (Response, error)) (map[uint64]Response, map[uint64]error) {
 	var mu sync.Mutex
 	responses, failures := map[uint64]Response{}, map[uint64]error{}
-	mapConcurrently(slices.Collect(maps.Keys(addresses)), storeConcurrency, func(storeID uint64) error {
+	parallel.Map(slices.Collect(maps.Keys(addresses)), storeConcurrency, func(storeID uint64) error {
 		response, err := call(s.connections.getPeer(addresses[storeID]), s.buildRecipient(storeID))
 		mu.Lock()
 		defer mu.Unlock()

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
@@ -73,7 +74,7 @@ func (p *peerServer) OmitLostStores(ctx context.Context, request *metapb.OmitLos
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
 	defer cancel()
-	isReachable := mapConcurrently(request.StoreIds, storeConcurrency, func(storeID uint64) bool { return s.countReachableStores(ctx, []uint64{storeID}) > 0 })
+	isReachable := parallel.Map(request.StoreIds, storeConcurrency, func(storeID uint64) bool { return s.countReachableStores(ctx, []uint64{storeID}) > 0 })
 	awaitedIDs, cause := s.node.DescribeWait()
 	for index, storeID := range request.StoreIds {
 		if slices.Contains(awaitedIDs, storeID) {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/catalog"
 	"github.com/milvale/sidelog/internal/placement/control"
@@ -157,7 +158,7 @@ func (s *Service) surveyNodes(ctx context.Context) survey {
 			isProbed[address] = true
 		}
 		pending = nil
-		for i, identity := range mapConcurrently(addresses, storeConcurrency, func(address string) *metapb.Identity {
+		for i, identity := range parallel.Map(addresses, storeConcurrency, func(address string) *metapb.Identity {
 			s.connections.reconnect(ctx, address)
 			identity, _ := s.probe(ctx, address, &metapb.ProbeRequest{IsRecovery: true}) // nil if unreachable
 			return identity

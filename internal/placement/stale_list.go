@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/parallel"
 )
 
 // listStaleGroups merges one page of the catalogs of this node and of the reachable meta replicas.
@@ -18,7 +19,7 @@ func (s *Service) listStaleGroups(ctx context.Context, request *api.ListGroupsRe
 	}
 	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(api.WithClusterID(ctx, s.node.ClusterID()), forwardedKey, "1"), probeTimeout)
 	defer cancel()
-	return mergePages(append(pages, mapConcurrently(s.listMetaAddresses(ctx), maxJoinProbes, func(address string) *api.Routes {
+	return mergePages(append(pages, parallel.Map(s.listMetaAddresses(ctx), maxJoinProbes, func(address string) *api.Routes {
 		page, _ := api.NewClusterClient(pooledChannel{s.connections, address}).ListGroups(ctx, request) // nil if unreachable
 		return page
 	})...))

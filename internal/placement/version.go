@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
@@ -37,14 +37,10 @@ func CheckPeerVersions(clusterID uint64, addresses []string, dialOptions []grpc.
 	defer connections.close()
 	ctx, cancel := context.WithTimeout(context.Background(), preflightTimeout)
 	defer cancel()
-	probes, ctx := errgroup.WithContext(ctx)
-	for _, address := range slices.Compact(slices.Sorted(slices.Values(addresses))) {
-		probes.Go(func() error {
-			if identity, err := connections.getPeer(address).Probe(ctx, &metapb.ProbeRequest{}); err == nil && identity.ClusterId == clusterID {
-				return checkPeerVersion(identity)
-			}
-			return nil
-		})
-	}
-	return probes.Wait()
+	return parallel.ForEachContext(ctx, slices.Compact(slices.Sorted(slices.Values(addresses))), parallel.NoLimit, func(ctx context.Context, address string) error {
+		if identity, err := connections.getPeer(address).Probe(ctx, &metapb.ProbeRequest{}); err == nil && identity.ClusterId == clusterID {
+			return checkPeerVersion(identity)
+		}
+		return nil
+	})
 }

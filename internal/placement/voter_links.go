@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/internal/health"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -62,7 +63,7 @@ func (s *Service) listDisconnectedGroups(ctx context.Context, verdicts []health.
 			}
 		}
 		probed := slices.Collect(maps.Keys(missing))
-		for i, isWorking := range mapConcurrently(probed, storeConcurrency, func(l link) bool { return s.probeLink(ctx, l, addresses[l.sourceID]) }) {
+		for i, isWorking := range parallel.Map(probed, storeConcurrency, func(l link) bool { return s.probeLink(ctx, l, addresses[l.sourceID]) }) {
 			links[probed[i]] = isWorking
 		}
 		verdicts = slices.DeleteFunc(verdicts, func(verdict health.Verdict) bool {

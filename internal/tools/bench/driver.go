@@ -9,9 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/tools/bench/workload"
 )
 
@@ -129,16 +128,11 @@ func visitAll[T any](ctx context.Context, items []T, visit func(context.Context,
 }
 
 func visitAllWithin[T any](ctx context.Context, timeout time.Duration, items []T, visit func(context.Context, T) error) error {
-	visits, ctx := errgroup.WithContext(ctx)
-	visits.SetLimit(groupConcurrency)
-	for _, item := range items {
-		visits.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, timeout)
-			defer cancel()
-			return visit(ctx, item)
-		})
-	}
-	return visits.Wait()
+	return parallel.ForEachContext(ctx, items, groupConcurrency, func(ctx context.Context, item T) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return visit(ctx, item)
+	})
 }
 
 // renewAppendContext gives the writes of the next second at least SmallTimeout.

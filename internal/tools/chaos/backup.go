@@ -163,7 +163,7 @@ func (b *backupClient) checkRestores(ctx context.Context) error {
 	for _, summary := range saved {
 		b.addRestore(summary)
 	}
-	return b.visitGroups(ctx, func(ctx context.Context, _ int, g *group) error {
+	return b.visitGroups(ctx, func(ctx context.Context, g *group) error {
 		for _, restore := range b.restores {
 			if restore.saved.Group != g.Name() {
 				continue

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/tools/diskdamage"
 	"github.com/milvale/sidelog/internal/tools/history"
 	"github.com/milvale/sidelog/internal/wakeup"
@@ -124,19 +124,15 @@ func (r *runner) resizeHotGroups(ctx context.Context, replicaCount int) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
 	defer cancel()
-	var resizes errgroup.Group
-	for _, g := range r.workload.getHotGroups() {
-		resizes.Go(func() error {
-			return retryUntilSuccess(ctx, func() error {
-				route, err := g.SetReplicaCount(ctx, replicaCount)
-				if err == nil && len(route.Replicas) != replicaCount {
-					return fmt.Errorf("group %s has %d voters, expected %d", g.Name(), len(route.Replicas), replicaCount)
-				}
-				return err
-			})
+	return parallel.ForEach(r.workload.getHotGroups(), parallel.NoLimit, func(g *group) error {
+		return retryUntilSuccess(ctx, func() error {
+			route, err := g.SetReplicaCount(ctx, replicaCount)
+			if err == nil && len(route.Replicas) != replicaCount {
+				return fmt.Errorf("group %s has %d voters, expected %d", g.Name(), len(route.Replicas), replicaCount)
+			}
+			return err
 		})
-	}
-	return resizes.Wait()
+	})
 }
 
 // listSettledRoutes omits the groups in the middle of a move, whose leaving voter may be gone before the damage.
@@ -151,7 +147,7 @@ func (r *runner) listSettledRoutes(ctx context.Context) ([]*api.Route, error) {
 
 // checkRecordsAreReadable precedes any verification, so the reads themselves must find the intact copies.
 func (r *runner) checkRecordsAreReadable(ctx context.Context) error {
-	return r.workload.visitGroups(ctx, func(ctx context.Context, _ int, g *group) error {
+	return r.workload.visitGroups(ctx, func(ctx context.Context, g *group) error {
 		if err := retryUntilSuccess(ctx, func() error { return r.workload.readRetainedRecords(ctx, g, client.ReadOptions{}) }); err != nil {
 			return fmt.Errorf("I13: a record with an intact copy is unreadable for %v: %w", livenessTimeout, err)
 		}

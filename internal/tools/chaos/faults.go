@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 	"github.com/milvale/sidelog/internal/tools/faultnet"
@@ -225,4 +226,89 @@ func (i *faultInjection) injectSyncError(ctx context.Context) error {
 		}
 	}
 	return i.holdAndRestart(ctx)
+}
+
+const (
+	day = 24 * time.Hour
+	// maxRecordAge is the groups' max_age. No run reaches it, so any expiry is a violation.
+	maxRecordAge = 7 * day
+)
+
+// injectClockJump makes the target's clock the only wrong one (I9). It stays wrong
+// during the following injections, until the next jump or the target's restart.
+func (i *faultInjection) injectClockJump(ctx context.Context) error {
+	offset := chooseOne(i.random, maxRecordAge+day, 100*365*day, -maxRecordAge-day, -40*365*day)
+	i.logEvent("  the clock is off by %v", offset)
+	for _, m := range i.others {
+		if err := m.setClockOffset(ctx, 0); err != nil {
+			return err
+		}
+	}
+	if err := i.target.setClockOffset(ctx, offset); err != nil {
+		return err
+	}
+	return i.holdFault(ctx, maxFaultDuration)
+}
+
+func (m *member) setClockOffset(ctx context.Context, offset time.Duration) error {
+	if err := m.GetFaultControl().SetClockOffset(ctx, offset); err != nil {
+		return fmt.Errorf("set the clock offset of node %d to %v: %w", m.Index, offset, err)
+	}
+	return nil
+}
+
+// The following faults leave the target alive but degraded.
+
+// holdRunningFault runs inject, which keeps a fault until its context ends, for as long as holdFault.
+func (i *faultInjection) holdRunningFault(ctx context.Context, inject func(context.Context) error) error {
+	hold, cancel := context.WithCancel(ctx)
+	result := make(chan error)
+	go func() { result <- inject(hold) }()
+	err := i.holdFault(ctx, maxDegradedDuration)
+	cancel()
+	return errors.Join(err, <-result)
+}
+
+// maxDegradedDuration outlasts the detection of a degraded node and the transfer of its leaderships.
+const maxDegradedDuration = 2 * maxFaultDuration
+
+func (i *faultInjection) injectStalls(ctx context.Context) error {
+	return i.holdRunningFault(ctx, i.target.StallRepeatedly)
+}
+
+func (i *faultInjection) injectFlappingLinks(ctx context.Context) error {
+	links := i.chooseLinks()
+	links = append(links, reverseLinks(links)...)
+	interval := chooseDuration(i.random, 100*time.Millisecond, maxFaultDuration/2)
+	return i.holdRunningFault(ctx, func(hold context.Context) error {
+		var unblock func()
+		return devcluster.RepeatFault(hold, interval, interval,
+			func() error { unblock = i.network.BlockLinks(links); return nil },
+			func() error { unblock(); return nil })
+	})
+}
+
+func (i *faultInjection) injectDelay(ctx context.Context) error {
+	return i.holdSlowLink(ctx, &faultnet.SlowLink{Delay: chooseDuration(i.random, 20*time.Millisecond, 200*time.Millisecond), LossPeriod: 50})
+}
+
+func (i *faultInjection) injectSlowLink(ctx context.Context) error {
+	return i.holdSlowLink(ctx, &faultnet.SlowLink{TimePerByte: time.Second / chooseOne[time.Duration](i.random, 1<<20, 12<<20)})
+}
+
+func (i *faultInjection) holdSlowLink(ctx context.Context, slow *faultnet.SlowLink) error {
+	defer i.network.SetSlowLink(i.target.Index, slow)()
+	return i.holdFault(ctx, maxDegradedDuration)
+}
+
+func (i *faultInjection) injectUnwritableSide(ctx context.Context) error {
+	return i.holdDiskFaults(ctx, devcluster.NewUnwritableSideFaults())
+}
+
+func (i *faultInjection) injectTricklingUploads(ctx context.Context) error {
+	groups := i.workload.getHotGroups()
+	return i.holdRunningFault(ctx, func(hold context.Context) error {
+		_, err := i.target.TrickleUploads(hold, func(index int) *api.Route { return groups[index%len(groups)].GetRoute() })
+		return err
+	})
 }

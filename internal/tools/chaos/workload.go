@@ -9,10 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/tools/history"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
@@ -37,6 +36,7 @@ type workload struct {
 type group struct {
 	*client.Group
 	history history.Group
+	index   int
 	// isArchive marks a group that is never truncated and gets no large records.
 	isArchive bool
 	// nextOffset is a recent next offset, from which the clients choose their arguments.
@@ -76,11 +76,11 @@ func newWorkload(ctx context.Context, connection *client.Client, groupCount int)
 	// The prefix is not seeded: a rerun on an existing cluster needs empty groups.
 	prefix := fmt.Sprintf("chaos-%08x-", rand.Uint32())
 	for index := range w.groups {
-		w.groups[index] = &group{history: history.Group{Name: fmt.Sprint(prefix, index)}, isArchive: index%4 == 3}
+		w.groups[index] = &group{history: history.Group{Name: fmt.Sprint(prefix, index)}, index: index, isArchive: index%4 == 3}
 	}
-	return w, w.visitGroups(ctx, func(ctx context.Context, index int, g *group) (err error) {
+	return w, w.visitGroups(ctx, func(ctx context.Context, g *group) (err error) {
 		replicaCount := 3
-		if index%3 == 1 && len(status.Nodes) >= 5 {
+		if g.index%3 == 1 && len(status.Nodes) >= 5 {
 			replicaCount = 5
 		}
 		if g.Group, err = connection.CreateGroup(ctx, g.history.Name, replicaCount); err == nil {
@@ -94,20 +94,15 @@ func newWorkload(ctx context.Context, connection *client.Client, groupCount int)
 }
 
 // visitGroups gives each visit livenessTimeout, and stops at the first error.
-func (w *workload) visitGroups(ctx context.Context, visit func(context.Context, int, *group) error) error {
-	visits, ctx := errgroup.WithContext(ctx)
-	visits.SetLimit(groupConcurrency)
-	for index, g := range w.groups {
-		visits.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
-			defer cancel()
-			if err := visit(ctx, index, g); err != nil {
-				return fmt.Errorf("group %s: %w", g.history.Name, err)
-			}
-			return nil
-		})
-	}
-	return visits.Wait()
+func (w *workload) visitGroups(ctx context.Context, visit func(context.Context, *group) error) error {
+	return parallel.ForEachContext(ctx, w.groups, groupConcurrency, func(ctx context.Context, g *group) error {
+		ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
+		defer cancel()
+		if err := visit(ctx, g); err != nil {
+			return fmt.Errorf("group %s: %w", g.history.Name, err)
+		}
+		return nil
+	})
 }
 
 func (w *workload) getHotGroups() []*group { return w.groups[:min(len(w.groups), hotGroupCount)] }

@@ -4,13 +4,13 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/tools/history"
 )
 
@@ -92,13 +92,10 @@ func (w *workload) readFromEachReplica(ctx context.Context, _ *rand.Rand, g *gro
 	const timeout = 50 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	var reads sync.WaitGroup
-	for _, address := range g.GetRoute().GetReplicas() {
-		reads.Go(func() {
-			_, _ = w.readPage(ctx, g, g.nextOffset.Load(), client.ReadOptions{Address: address, MaxRecords: 1})
-		})
-	}
-	reads.Wait()
+	_ = parallel.ForEach(g.GetRoute().GetReplicas(), parallel.NoLimit, func(address string) error {
+		_, err := w.readPage(ctx, g, g.nextOffset.Load(), client.ReadOptions{Address: address, MaxRecords: 1})
+		return err
+	})
 }
 
 func (w *workload) getStatus(ctx context.Context, g *group) (*api.GroupStatus, error) {

@@ -14,8 +14,9 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
+
+	"github.com/milvale/sidelog/internal/parallel"
 )
 
 const (
@@ -165,13 +166,11 @@ func (c *Cluster) newNode() (*Node, error) {
 			return nil, fmt.Errorf("configure node %d: %w", index, err)
 		}
 	}
-	if options.Advertise == "" {
-		options.Advertise = address
-	}
+
 	directory := getNodeDirectory(c.config.Directory, index)
 	return &Node{
 		SideDirectory: getNodeDirectory(cmp.Or(c.config.SideDirectory, c.config.Directory), index),
-		Index:         index, Address: address, Advertise: options.Advertise,
+		Index:         index, Address: address, Advertise: cmp.Or(options.Advertise, address),
 		Directory: directory, LogPath: directory + ".log",
 		config: &c.config, extraArgs: options.ExtraArgs, reservation: reservation, namespace: nodeNamespace,
 	}, nil
@@ -263,12 +262,7 @@ func (c *Cluster) Kill() {
 }
 
 func (c *Cluster) endNodes(endNode func(*Node) error) error {
-	errs := make([]error, len(c.Nodes))
-	var group sync.WaitGroup
-	for index, node := range c.Nodes {
-		group.Go(func() { errs[index] = endNode(node) })
-	}
-	group.Wait()
+	errs := parallel.Map(c.Nodes, parallel.NoLimit, endNode)
 	if !c.config.KeepsPorts {
 		c.ReleasePorts()
 	}

@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -48,13 +47,7 @@ func RebootNodes(ctx context.Context, c *client.Client, nodes []*Node, whileDown
 		return fmt.Errorf("reserve nodes %v: %w", set.Addresses, err)
 	}
 	onEach := func(step func(*Node) error) func() error {
-		return func() error {
-			var steps errgroup.Group
-			for _, node := range nodes {
-				steps.Go(func() error { return step(node) })
-			}
-			return steps.Wait()
-		}
+		return func() error { return parallel.ForEach(nodes, parallel.NoLimit, step) }
 	}
 	for _, step := range []func() error{
 		onEach((*Node).CheckRunning), onEach((*Node).Stop), whileDown,
