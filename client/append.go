@@ -95,9 +95,9 @@ func applyOptions(options []AppendOption) appendSettings {
 	return settings
 }
 
-// isPlain reports whether the append may share a batch with others of its epoch.
+// isPlain reports whether the append may share a batch, with the others that batch.canJoin accepts.
 func (s *appendSettings) isPlain() bool {
-	return s.key == "" && s.expectedOffset == nil && s.snapshotCoversBefore == nil && s.digest == nil && s.jobID == "" && s.restoredTimeUnixMs == nil
+	return s.key == "" && s.snapshotCoversBefore == nil && s.digest == nil && s.jobID == "" && s.restoredTimeUnixMs == nil
 }
 
 func (s *appendSettings) isKeyed() bool { return s.key != "" || s.importFile != nil }
@@ -133,8 +133,8 @@ func validateRecord(metadata, digest []byte) error {
 
 // Append adds one record, up to the cluster's --max-record, and returns once a majority has saved it.
 //
-// Appends without a key, expected offset, digest or snapshot mark that wait at
-// the same time may be stored as one batch. Each keeps its own offset.
+// Appends without a key, digest or snapshot mark that wait at the same time may be stored
+// as one batch, if they have no expected offsets or consecutive ones. Each keeps its own offset.
 func (g *Group) Append(ctx context.Context, data []byte, options ...AppendOption) (AppendResult, error) {
 	if len(data) >= api.SideloadThresholdBytes {
 		return g.Upload(ctx, bytes.NewReader(data), int64(len(data)), options...)
@@ -152,7 +152,8 @@ func (g *Group) Append(ctx context.Context, data []byte, options ...AppendOption
 // not change until done is called.
 //
 // Asynchronous appends to one group enter the log in the order of the calls,
-// also across retries. One that fails does not stop the later ones.
+// also across retries. One that fails does not stop the later ones, except that those
+// which expect the offsets after that of an expired call may fail with CODE_CONFLICT.
 func (g *Group) AppendAsync(ctx context.Context, data []byte, done AppendCallback, options ...AppendOption) {
 	settings := applyOptions(options)
 	g.appendRecord(ctx, data, &settings, done)

@@ -92,6 +92,19 @@ func (b *batch) recycle() {
 	batchPool.Put(b)
 }
 
+// canJoin reports whether a plain append with settings may become the next call of b.
+func (b *batch) canJoin(settings *appendSettings) bool {
+	first, next := b.settings.expectedOffset, settings.expectedOffset
+	return b.isOpen && b.settings.epoch == settings.epoch && (first == nil) == (next == nil) && (first == nil || *next == *first+uint64(len(b.calls)))
+}
+
+// advanceExpectedOffset makes b a batch that starts callCount calls later.
+func (b *batch) advanceExpectedOffset(callCount int) {
+	if first := b.settings.expectedOffset; first != nil {
+		b.settings.expectedOffset = new(*first + uint64(callCount))
+	}
+}
+
 // mayBeInLog reports whether an attempt may have been applied or may still be.
 func (b *batch) mayBeInLog() bool { return b.isUnknown || b.requestID != 0 }
 
@@ -167,6 +180,8 @@ func (b *batch) expireCalls(getError func(context.Context) error, due *completio
 			b.calls[keptCount] = call
 			keptCount++
 			keptBytes += call.encodedBytes
+		} else if keptCount == 0 {
+			b.advanceExpectedOffset(1)
 		}
 		readBytes += call.encodedBytes
 	}

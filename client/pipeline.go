@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -99,7 +100,7 @@ func (p *pipeline) enqueueRecord(call call, data []byte, settings *appendSetting
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	b := p.tail
-	if !isPlain || b == nil || !b.isOpen || b.settings.epoch != settings.epoch || b.isSkipped != p.isStopped {
+	if !isPlain || b == nil || !b.canJoin(settings) || b.isSkipped != p.isStopped {
 		b = newBatch(settings)
 		p.push(b)
 	}
@@ -203,9 +204,11 @@ func (p *pipeline) canSend() bool {
 		sequence = p.lastSequence + 1
 	}
 	maxDepth := uint64(maxPipelineDepth)
-	if p.isFoundByKey(b) && p.head.sequence > p.unkeyedSequence {
+	if p.isFoundByKey(b) && p.hasOnlyKeyedAttempts() {
 		// A rewind resends everything in flight, so the depth grows only with successes.
 		maxDepth = max(api.MaxProducerWindow, min(api.MaxProducerWindow+p.successCount, uint64(maxPipelineBytes/(len(*b.records)+keyedOverheadBytes))))
+	} else if p.isOutdated(b.previous) {
+		maxDepth = math.MaxUint64 // The group keeps no result of a refused append.
 	} else if !b.settings.isPlain() {
 		maxDepth = api.MaxProducerWindow
 	}
@@ -219,10 +222,30 @@ func (p *pipeline) isFoundByKey(b *batch) bool {
 	return b.settings.key != "" && b.settings.stream == nil && b.settings.importFile == nil && !p.stopsAtFailure
 }
 
+func (p *pipeline) hasOnlyKeyedAttempts() bool { return p.head.sequence > p.unkeyedSequence }
+
+// isOutdated reports whether the log has passed the expected offset of b. No attempt of b can enter
+// it any more, so b orders nothing, and competing writers need not wait for each other's refusals.
+// A batch of several calls stays a predecessor, on which splitHead relies.
+func (p *pipeline) isOutdated(b *batch) bool {
+	expected := b.settings.expectedOffset
+	return expected != nil && *expected < p.group.nextOffset.Load() && len(b.calls) == 1 && b.settings.isPlain() && !p.stopsAtFailure
+}
+
+// getPreviousSequence returns the previous_sequence of an attempt of b.
+func (p *pipeline) getPreviousSequence(b *batch) uint64 {
+	for previous := b.previous; previous != nil && !p.isOutdated(b); previous = previous.previous {
+		if !p.isOutdated(previous) {
+			return previous.sequence
+		}
+	}
+	return 0
+}
+
 // getMinSequence returns the min_sequence of an attempt of b. Beyond api.MaxProducerWindow it passes pending batches,
-// all of which have keys. That takes effect only if b enters the log, and so after they have: their retries find their keys.
+// if all of them have keys. That takes effect only if b enters the log, and so after they have: their retries find their keys.
 func (p *pipeline) getMinSequence(b *batch) uint64 {
-	if b.sequence-p.head.sequence >= api.MaxProducerWindow {
+	if b.sequence-p.head.sequence >= api.MaxProducerWindow && p.hasOnlyKeyedAttempts() {
 		return b.previousSequence
 	}
 	return p.head.sequence
@@ -296,10 +319,7 @@ func (p *pipeline) collect(stream *appendStream, message *outgoingMessage) {
 		if !b.isUnknown {
 			b.bound = newAttemptBound(p.group.nextOffset.Load())
 		}
-		b.previousSequence = 0
-		if b.previous != nil {
-			b.previousSequence = b.previous.sequence
-		}
+		b.previousSequence = p.getPreviousSequence(b)
 		b.requestID = message.add(p, b)
 		p.inFlightCount++
 		p.unsent = b.next
@@ -313,7 +333,7 @@ func (p *pipeline) shedCalls(b *batch, message *outgoingMessage) (hasCalls bool)
 	if message.limit.timePerRequest == 0 || p.stopsAtFailure {
 		return true
 	}
-	return b.expireCalls(func(ctx context.Context) error {
+	return p.expireBatch(b, func(ctx context.Context) error {
 		if message.limit.isTooLate(ctx, message.inFlightCount) {
 			return newShedError(p.target)
 		}
@@ -345,10 +365,7 @@ func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, du
 		b.isUnknown = false
 		p.successCount++
 		b.complete(p.group.newAppendResult(response, b.settings.isKeyed()), nil, due)
-		if p.isRecovering && !p.needsRewind {
-			// After a split the next batch is probably too large as well, and whatever follows it would be sent in vain.
-			p.isRecovering, p.retrier = b.isSplit, retrier{}
-		}
+		p.endRecovery(b)
 		p.remove(b)
 	} else if final := p.recordFailure(b, response.Error); final != nil {
 		b.complete(AppendResult{}, withOutcome(final, b.isUnknown), due)
@@ -358,13 +375,29 @@ func (p *pipeline) handleResponse(source *node, response *api.AppendResponse, du
 	return isLate
 }
 
+// endRecovery follows an answer to b that does not stop its successors.
+func (p *pipeline) endRecovery(b *batch) {
+	if p.isRecovering && !p.needsRewind {
+		// After a split the next batch is probably too large as well, and whatever follows it would be sent in vain.
+		p.isRecovering, p.retrier = b.isSplit, retrier{}
+	}
+}
+
 // recordFailure returns the error that ends b, or nil if b will be resent.
 func (p *pipeline) recordFailure(b *batch, failure *api.Error) *api.Error {
 	b.isUnknown = b.isUnknown || failure.Outcome == api.Outcome_OUTCOME_UNKNOWN
+	if failure.Code == api.Code_CODE_OFFSET_MISMATCH {
+		if storeMax(&p.group.nextOffset, failure.NextOffset); p.isOutdated(b) {
+			p.endRecovery(b)
+			return failure
+		}
+	}
 	p.isRecovering = true
 	switch {
 	case failure.Code == api.Code_CODE_OUT_OF_ORDER && b.previousSequence != 0:
 		// The predecessor failed, or was a duplicate of an older key.
+	case failure.Code == api.Code_CODE_OFFSET_MISMATCH && p.stopsAtFailure && (b != p.head || b.isSkipped):
+		// The server has not checked the predecessor, whose failure takes precedence.
 	case b.shouldSplit(failure):
 		// Any other batch is sent again, and split once it is refused as the head.
 		if b == p.head {

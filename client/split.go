@@ -1,6 +1,6 @@
 package client
 
-// Coalescing must not change the result of an append. If a size limit refuses a
+// Coalescing must not change the result of an append. If a size limit or an offset refuses a
 // batch of several calls, the pipeline sends its halves instead, down to single
 // calls, so that only those fail which would have failed alone.
 
@@ -16,7 +16,10 @@ func (b *batch) shouldSplit(failure *api.Error) bool {
 	if len(b.calls) < 2 || b.isUnknown {
 		return false
 	}
-	if failure.Code == api.Code_CODE_RETENTION_LIMIT {
+	switch failure.Code {
+	case api.Code_CODE_OFFSET_MISMATCH:
+		return b.settings.expectedOffset != nil && failure.NextOffset-*b.settings.expectedOffset < uint64(len(b.calls))
+	case api.Code_CODE_RETENTION_LIMIT:
 		return failure.AvailableBytes == nil ||
 			slices.ContainsFunc(b.calls, func(c call) bool { return uint64(c.recordBytes) <= *failure.AvailableBytes })
 	}
@@ -42,6 +45,7 @@ func (p *pipeline) splitHead() {
 	second.calls = append(second.calls, first.calls[firstCount:]...)
 	first.calls = slices.Delete(first.calls, firstCount, len(first.calls))
 	second.position = first.position
+	second.advanceExpectedOffset(firstCount)
 	first.isSplit, second.isSplit, second.isSkipped = true, true, first.isSkipped
 
 	second.previous, second.next, first.next = first, first.next, second

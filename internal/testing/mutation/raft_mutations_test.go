@@ -65,7 +65,7 @@ var raftMutations = []mutation{
 	},
 	{
 		"deep-pipeline-only-of-keys", "../client/pipeline.go",
-		[]edit{{" && p.head.sequence > p.unkeyedSequence", ""}},
+		[]edit{{"return p.head.sequence > p.unkeyedSequence", "return true"}},
 		test{"../client", "TestDeepPipelineSurvivesALostMessage"},
 	},
 	{
