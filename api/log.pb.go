@@ -849,6 +849,9 @@ type AppendRequest struct {
 	// Appends nothing. The leader answers at once with a value for Producer.min_offset
 	// as the response's offset, and index 0. Release a8ff57eb ignores this field.
 	IsOffsetProbe bool `protobuf:"varint,6,opt,name=is_offset_probe,json=isOffsetProbe,proto3" json:"is_offset_probe,omitempty"`
+	// On AppendStream: the time for which the caller still waits, when it sends the request. An overloaded node
+	// refuses the append with CODE_OVERLOADED if it would answer later. With 0, the stream gets backpressure instead.
+	TimeoutMs     uint32 `protobuf:"varint,7,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +926,13 @@ func (x *AppendRequest) GetIsOffsetProbe() bool {
 		return x.IsOffsetProbe
 	}
 	return false
+}
+
+func (x *AppendRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
 }
 
 type AppendResponse struct {
@@ -4902,7 +4912,7 @@ const file_api_log_proto_rawDesc = "" +
 	"\fend_position\x18\x03 \x01(\x04R\vendPosition\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\x19\n" +
-	"\blost_end\x18\x06 \x01(\bR\alostEnd\"\xed\x01\n" +
+	"\blost_end\x18\x06 \x01(\bR\alostEnd\"\x8c\x02\n" +
 	"\rAppendRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\x04R\agroupId\x12/\n" +
@@ -4910,7 +4920,9 @@ const file_api_log_proto_rawDesc = "" +
 	"\aoptions\x18\x04 \x01(\v2\x19.sidelog.v1.AppendOptionsR\aoptions\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\x04R\trequestId\x12&\n" +
-	"\x0fis_offset_probe\x18\x06 \x01(\bR\risOffsetProbe\"\xd9\x01\n" +
+	"\x0fis_offset_probe\x18\x06 \x01(\bR\risOffsetProbe\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\a \x01(\rR\ttimeoutMs\"\xd9\x01\n" +
 	"\x0eAppendResponse\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

@@ -248,6 +248,7 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.Options = m.Options.CloneVT()
 	r.RequestId = m.RequestId
 	r.IsOffsetProbe = m.IsOffsetProbe
+	r.TimeoutMs = m.TimeoutMs
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*NewRecord, len(rhs))
 		for k, v := range rhs {
@@ -1960,6 +1961,9 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 		return false
 	}
 	if this.IsOffsetProbe != that.IsOffsetProbe {
+		return false
+	}
+	if this.TimeoutMs != that.TimeoutMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4636,6 +4640,11 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsOffsetProbe {
 		i--
@@ -8494,6 +8503,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.IsOffsetProbe {
 		n += 2
 	}
+	if m.TimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11596,6 +11608,25 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOffsetProbe = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutMs", wireType)
+			}
+			m.TimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21716,6 +21747,25 @@ func (m *AppendRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOffsetProbe = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutMs", wireType)
+			}
+			m.TimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

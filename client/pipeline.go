@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 const (
@@ -328,14 +329,13 @@ func (p *pipeline) collect(stream *appendStream, message *outgoingMessage) {
 }
 
 // shedCalls refuses the calls of b, which was never sent, whose answer would be late. It reports whether any call remains.
-// A pipeline that stops at a failure sheds nothing, because all its later calls would fail too.
 func (p *pipeline) shedCalls(b *batch, message *outgoingMessage) (hasCalls bool) {
-	if message.limit.timePerRequest == 0 || p.stopsAtFailure {
+	if message.limit.TimePerRequest == 0 {
 		return true
 	}
 	return p.expireBatch(b, func(ctx context.Context) error {
-		if message.limit.isTooLate(ctx, message.inFlightCount) {
-			return newShedError(p.target)
+		if deadline, _ := ctx.Deadline(); message.limit.IsTooLate(deadline, message.inFlightCount) {
+			return rpc.NewShedError(p.target.address)
 		}
 		return nil
 	}, &message.refusals)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/rpc"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 type readLimit struct {
 	slots       chan struct{}
 	waiterCount atomic.Int64
-	shedder     shedder
+	shedder     rpc.Shedder
 }
 
 // readRouter marks the router of a call whose attempts take a slot of their node's readLimit.
@@ -50,7 +51,7 @@ func (c *Client) startAttempt(ctx context.Context, router router) (*node, func(e
 			target = current
 		} else if limit.isTooLate(ctx, 0) {
 			<-limit.slots
-			return nil, nil, newShedError(target)
+			return nil, nil, rpc.NewShedError(target.address)
 		} else {
 			return target, limit.holdSlot(ctx), nil
 		}
@@ -62,7 +63,7 @@ func (n *node) waitForReadSlot(ctx context.Context) error {
 	waiterCount := int(n.reads.waiterCount.Add(1))
 	defer n.reads.waiterCount.Add(-1)
 	if n.reads.isTooLate(ctx, waiterCount) {
-		return newShedError(n)
+		return rpc.NewShedError(n.address)
 	}
 	select {
 	case n.reads.slots <- struct{}{}:
@@ -76,9 +77,10 @@ func (n *node) waitForReadSlot(ctx context.Context) error {
 
 // isTooLate allows for readSlotTimeout, which moves the queue of a silent node too.
 func (l *readLimit) isTooLate(ctx context.Context, waiterCount int) bool {
-	limit := l.shedder.getLimit(time.Now())
-	limit.timePerRequest = min(limit.timePerRequest, maxShedMargin*readSlotTimeout/readSlotCount)
-	return limit.isTooLate(ctx, readSlotCount+waiterCount)
+	limit := l.shedder.GetLimit(time.Now())
+	limit.TimePerRequest = min(limit.TimePerRequest, rpc.MaxShedMargin*readSlotTimeout/readSlotCount)
+	deadline, _ := ctx.Deadline()
+	return limit.IsTooLate(deadline, readSlotCount+waiterCount)
 }
 
 func (l *readLimit) holdSlot(ctx context.Context) (release func(error)) {
@@ -92,8 +94,8 @@ func (l *readLimit) holdSlot(ctx context.Context) (release func(error)) {
 
 func (l *readLimit) recordResult(ctx context.Context, err error) {
 	if hasBacklog := l.waiterCount.Load() > 0; api.GetCode(err) != api.Code_CODE_TIMEOUT {
-		l.shedder.recordAnswers(time.Now(), hasBacklog, 1, 0)
+		l.shedder.RecordAnswers(time.Now(), hasBacklog, 1, 0)
 	} else if !errors.Is(ctx.Err(), context.Canceled) {
-		l.shedder.recordAnswers(time.Now(), hasBacklog, 0, 1)
+		l.shedder.RecordAnswers(time.Now(), hasBacklog, 0, 1)
 	}
 }

@@ -147,24 +147,3 @@ func TestTimeoutsOfOtherReadsShedNoLongDeadline(t *testing.T) {
 		})
 	}
 }
-
-func TestShedderNeedsACurrentAndLastingBacklog(t *testing.T) {
-	var s shedder
-	now := time.Now()
-	recordLateIntervals := func(count int, hasBacklog bool) {
-		for range count {
-			now = now.Add(shedInterval)
-			s.recordAnswers(now, hasBacklog, 1, 1)
-		}
-	}
-	recordLateIntervals(20, false)
-	require.Zero(t, s.getLimit(now).timePerRequest, "no backlog")
-	recordLateIntervals(2, true)
-	require.Zero(t, s.getLimit(now).timePerRequest, "one stall")
-	recordLateIntervals(minShedIntervalCount, true)
-	require.Positive(t, s.getLimit(now).timePerRequest)
-	require.Zero(t, s.getLimit(now.Add(maxShedAge+1)).timePerRequest, "idle since")
-	recordLateIntervals(20, false)
-	recordLateIntervals(1, true)
-	require.Zero(t, s.getLimit(now).timePerRequest, "a new backlog")
-}

@@ -8,11 +8,16 @@ import (
 	"time"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/rpc"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-// maxMessageBytes closes an AppendRequests message. The last batch may exceed it.
-const maxMessageBytes = 256 << 10
+const (
+	// maxMessageBytes closes an AppendRequests message. The last batch may exceed it.
+	maxMessageBytes = 256 << 10
+	// minShedCallCount is the number of pending appends up to which a client sheds none.
+	minShedCallCount = 256
+)
 
 // appendStream carries the small or the bulk appends of all groups that one node leads. Its sender
 // puts whatever is ready into one message, so messages grow with the load.
@@ -110,7 +115,7 @@ type outgoingMessage struct {
 
 	// refusals holds the calls that limit excludes, behind the stream's inFlightCount requests, the message's included.
 	refusals      completions
-	limit         shedLimit
+	limit         rpc.ShedLimit
 	inFlightCount int
 }
 
@@ -152,7 +157,7 @@ type appendSession struct {
 	stream api.Log_AppendStreamClient
 	cancel context.CancelFunc
 
-	shedder shedder
+	shedder rpc.Shedder
 
 	mutex   sync.Mutex
 	pending map[uint64]*pipeline
@@ -184,10 +189,10 @@ func (s *appendSession) hasEnded() bool {
 
 // updateShedLimit prepares an empty message. A client with few pending calls causes no overload, and sheds none.
 func (s *appendSession) updateShedLimit(message *outgoingMessage) {
-	if message.limit = (shedLimit{}); s.node.client.budget.callCount.Load() > minShedCallCount {
+	if message.limit = (rpc.ShedLimit{}); s.node.client.budget.callCount.Load() > minShedCallCount {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		message.limit, message.inFlightCount = s.shedder.getLimit(time.Now()), len(s.pending)
+		message.limit, message.inFlightCount = s.shedder.GetLimit(time.Now()), len(s.pending)
 	}
 }
 
@@ -230,7 +235,7 @@ func (s *appendSession) runReceiver() {
 		}
 		s.node.recordAnswer()
 		s.mutex.Lock()
-		hasBacklog := len(s.pending) >= minBacklogRequestCount
+		hasBacklog := len(s.pending) >= rpc.MinBacklogCount
 		for _, response := range message.Responses {
 			senders = append(senders, s.pending[response.RequestId])
 			delete(s.pending, response.RequestId)
@@ -242,7 +247,7 @@ func (s *appendSession) runReceiver() {
 				lateCount++
 			}
 		}
-		s.shedder.recordAnswers(time.Now(), hasBacklog, len(senders), lateCount)
+		s.shedder.RecordAnswers(time.Now(), hasBacklog, len(senders), lateCount)
 		senders = senders[:0]
 		due.dispatch(s.node.client.budget)
 	}

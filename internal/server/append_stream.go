@@ -111,6 +111,9 @@ func (s *appendStream) startRequests(encoded []byte) error {
 		if index == len(message.Requests)-1 {
 			sampleTime = &receiveTime
 		}
+		if request.TimeoutMs > 0 { // An earlier request of the message may have blocked.
+			request.TimeoutMs = uint32(max(1, int64(request.TimeoutMs)-time.Since(receiveTime).Milliseconds()))
+		}
 		detachRequest(request)
 		if err := s.startRequest(request, sampleTime); err != nil {
 			return err
@@ -164,18 +167,23 @@ func (s *appendStream) submitRequest(request *api.AppendRequest, costBytes int64
 	if s.router != nil {
 		return s.router.submit(request, costBytes, sampleTime)
 	}
-	return s.startLocally(request, costBytes, sampleTime, func(response *api.AppendResponse) {
+	s.startLocally(request, costBytes, sampleTime, func(response *api.AppendResponse) {
 		response.RequestId = requestID
 		s.queueResponse(response, costBytes)
 	})
+	return ctx.Err()
 }
 
-// startLocally waits for the node's admission. It calls done exactly once, unless it fails.
-func (s *appendStream) startLocally(request *api.AppendRequest, costBytes int64, sampleTime *time.Time, done func(*api.AppendResponse)) error {
-	ctx := s.stream.Context()
-	admission, err := s.service.admitAppend(ctx, request, costBytes)
+// startLocally waits for the node's admission. It calls done exactly once.
+func (s *appendStream) startLocally(request *api.AppendRequest, costBytes int64, sampleTime *time.Time, done func(*api.AppendResponse)) {
+	ctx, deadline := s.stream.Context(), appendDeadline{}
+	if request.TimeoutMs > 0 {
+		deadline.time = time.Now().Add(time.Duration(request.TimeoutMs) * time.Millisecond)
+	}
+	admission, err := s.service.admitAppend(ctx, request, costBytes, deadline)
 	if err != nil {
-		return err
+		done(&api.AppendResponse{Error: api.AsError(err)})
+		return
 	}
 	s.service.startAppend(ctx, request, func(response *api.AppendResponse) {
 		s.service.releaseAppend(admission)
@@ -184,7 +192,6 @@ func (s *appendStream) startLocally(request *api.AppendRequest, costBytes int64,
 		}
 		done(response)
 	})
-	return nil
 }
 
 // queueResponse runs on Raft workers and never blocks.

@@ -127,7 +127,7 @@ func (r *appendRouter) send(leader hop, pending *routedAppend, done func(*api.Ap
 	case refusal != nil:
 		err = refusal
 	case leader.link == nil:
-		err = r.stream.startLocally(pending.request, pending.costBytes, pending.sampleTime, done)
+		r.stream.startLocally(pending.request, pending.costBytes, pending.sampleTime, done)
 	default:
 		err = r.getUpstream(leader, pending.request).enqueue(pending.request, func(response *api.AppendResponse) {
 			// A relay may have lost the append on the second hop.

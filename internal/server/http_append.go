@@ -25,8 +25,12 @@ const (
 	snapshotHeader       = "Sidelog-Snapshot-Covers-Before"
 )
 
-// abandonedReadTimeout is how long after its start a read of a failed upload may wait for the client.
-const abandonedReadTimeout = 2 * time.Second
+const (
+	// abandonedReadTimeout is how long after its start a read of a failed upload may wait for the client.
+	abandonedReadTimeout = 2 * time.Second
+	// assumedAppendTimeout stands for an HTTP client's timeout, once clients give up waiting for their appends.
+	assumedAppendTimeout = time.Second
+)
 
 // httpAppend is one POST of a record. A record below the sideload threshold is
 // buffered; a larger one is streamed and never held in memory (I8).
@@ -221,8 +225,8 @@ func (a *httpAppend) appendRecord(remainder io.Reader) (*api.AppendResponse, err
 	}
 	ctx, cancel := a.newContext()
 	defer cancel()
-	return a.log.Append(ctx, &api.AppendRequest{
+	return a.log.appendAndWait(ctx, &api.AppendRequest{
 		Group: header.Group, GroupId: header.GroupId, Options: header.Options,
 		Records: []*api.NewRecord{{Data: a.prefix, Metadata: header.Metadata, Digest: header.Digest}},
-	})
+	}, appendDeadline{time: time.Now().Add(assumedAppendTimeout), isAssumed: true})
 }

@@ -14,17 +14,6 @@ import (
 	"github.com/milvale/sidelog/internal/security"
 )
 
-// The memory of an append in flight beyond its data: the decoded request, the
-// pending proposal and the response.
-const (
-	requestOverheadBytes = 512
-	recordOverheadBytes  = 128
-	// maxImportFileBytes is about the most that a valid job ID and api.ImportFile hold.
-	maxImportFileBytes = api.MaxJobIDBytes + (2+api.MaxImportAliases)*api.MaxImportNameBytes
-	// maxAppendCostBytes is the largest result of measureAppend.
-	maxAppendCostBytes = requestOverheadBytes + api.MaxKeyBytes + maxImportFileBytes + api.MaxBatchRecords*recordOverheadBytes + api.MaxBatchBytes
-)
-
 // logService implements api.LogServer. The HTTP handlers call its unary methods
 // too. Those expect an authorized request; streams authorize each message.
 type logService struct {
@@ -36,11 +25,18 @@ type logService struct {
 	metrics  *metrics
 	stopping <-chan struct{}
 
+	smallAppends, bulkAppends appendQueue
+
 	exportDirectory string
 	linkSlots       *semaphore.Weighted
 }
 
-func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (_ *api.AppendResponse, err error) {
+func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (*api.AppendResponse, error) {
+	deadline, _ := ctx.Deadline()
+	return l.appendAndWait(ctx, request, appendDeadline{time: deadline})
+}
+
+func (l *logService) appendAndWait(ctx context.Context, request *api.AppendRequest, deadline appendDeadline) (_ *api.AppendResponse, err error) {
 	defer l.metrics.appendLatency.observeSuccess(time.Now(), &err)
 	costBytes, err := measureAppend(request)
 	if err != nil {
@@ -51,7 +47,7 @@ func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (_ 
 			return nil, err
 		}
 	}
-	admission, err := l.admitAppend(ctx, request, costBytes)
+	admission, err := l.admitAppend(ctx, request, costBytes, deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -70,62 +66,6 @@ func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (_ 
 	case <-ctx.Done():
 		return nil, api.Unknownf(api.Code_CODE_TIMEOUT, "append to group %q was not confirmed by a majority: %v", request.Group, ctx.Err())
 	}
-}
-
-// appendAdmission is what an append holds until it is answered.
-type appendAdmission struct {
-	permit node.AppendPermit
-	// These are its parts of limits.appendBytes and limits.sideloadedBytes.
-	costBytes, sideloadedBytes int64
-}
-
-// admitAppend acquires costBytes of limits.appendBytes. A bulk append first waits for its scheduler permit, and a sideloaded
-// one for limits.sideloadedBytes, so that it holds none of those bytes, which small appends need too, while it waits.
-func (l *logService) admitAppend(ctx context.Context, request *api.AppendRequest, costBytes int64) (admission appendAdmission, err error) {
-	if isSideloaded(request) {
-		admission.sideloadedBytes = min(costBytes, l.limits.maxSideloadedBytes)
-		err = l.acquireAppendBytes(ctx, l.limits.sideloadedBytes, admission.sideloadedBytes)
-	} else {
-		admission.permit, err = l.node.AdmitAppend(ctx, request)
-	}
-	if err != nil {
-		return appendAdmission{}, err
-	}
-	if err := l.acquireAppendBytes(ctx, l.limits.appendBytes, costBytes); err != nil {
-		l.releaseAppend(admission)
-		return appendAdmission{}, err
-	}
-	admission.costBytes = costBytes
-	return admission, nil
-}
-
-func (l *logService) acquireAppendBytes(ctx context.Context, limit *semaphore.Weighted, sizeBytes int64) error {
-	if err := limit.Acquire(ctx, sizeBytes); err != nil {
-		return api.Refusedf(api.Code_CODE_OVERLOADED, "node %s has too many bytes of appends in flight: %v", l.address, err)
-	}
-	return nil
-}
-
-// releaseAppend releases what admitAppend acquired.
-func (l *logService) releaseAppend(admission appendAdmission) {
-	l.limits.appendBytes.Release(admission.costBytes)
-	if admission.sideloadedBytes > 0 {
-		l.limits.sideloadedBytes.Release(admission.sideloadedBytes)
-	}
-	admission.permit.Release()
-}
-
-// measureAppend checks the batch limits and returns the memory that request
-// occupies while in flight, which is below maxStreamAppendBytes.
-func measureAppend(request *api.AppendRequest) (costBytes int64, err error) {
-	sizeBytes := node.GetInlineBytes(request.Records)
-	if sizeBytes > api.MaxBatchBytes || len(request.Records) > api.MaxBatchRecords {
-		return 0, api.Refusedf(api.Code_CODE_TOO_LARGE, "batch of %d records and %d bytes exceeds the limit of %d records and %d bytes; send a larger record with Upload",
-			len(request.Records), sizeBytes, api.MaxBatchRecords, api.MaxBatchBytes)
-	}
-	keyBytes := min(len(request.Options.GetIdempotencyKey()), api.MaxKeyBytes)
-	keyBytes += min(len(request.Options.GetJobId())+request.Options.GetImportFile().SizeVT(), maxImportFileBytes)
-	return int64(requestOverheadBytes + keyBytes + len(request.Records)*recordOverheadBytes + sizeBytes), nil
 }
 
 func isSideloaded(request *api.AppendRequest) bool {

@@ -1,11 +1,10 @@
-package client
+package rpc
 
 // A node that is offered more than it can serve answers in FIFO order, so without shedding every
-// answer eventually arrives after its deadline. The client therefore refuses, before it sends them,
+// answer eventually arrives after its deadline. The node and the Go client therefore refuse
 // the calls that have less time left than the node needs for the requests in flight.
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -15,25 +14,23 @@ import (
 const (
 	shedInterval = 100 * time.Millisecond
 	// An interval in which more than maxLateFraction of the answers are late adds shedMarginGain times their
-	// fraction to the margin, up to maxShedMargin. Otherwise the margin falls by shedMarginDecay per second.
+	// fraction to the margin, up to MaxShedMargin. Otherwise the margin falls by shedMarginDecay per second.
 	maxLateFraction = 0.05
 	shedMarginGain  = 2
-	maxShedMargin   = 2
+	MaxShedMargin   = 2
 	shedMarginDecay = 0.1
 	// shedHistoryWeight is the weight of the earlier intervals in the answer rate.
 	shedHistoryWeight = 0.8
 	// An estimate needs minShedIntervalCount intervals with a backlog, so that one stall yields none. It expires maxShedAge after the last.
 	minShedIntervalCount = 5
 	maxShedAge           = 1500 * time.Millisecond
-	// minShedCallCount is the number of pending appends up to which a client sheds none.
-	minShedCallCount = 256
-	// minBacklogRequestCount is the number of requests in flight from which an append stream has a backlog.
-	minBacklogRequestCount = 32
+	// MinBacklogCount is the number of appends in flight from which their queue has a backlog.
+	MinBacklogCount = 32
 )
 
-// shedder estimates the time that one queue of a node takes. It refuses nothing until answers
+// Shedder estimates the time that one queue of a node takes. It refuses nothing until answers
 // have arrived late, so a burst or a stall that stays within the deadlines costs no call.
-type shedder struct {
+type Shedder struct {
 	mutex sync.Mutex
 	// answerCount and lateCount cover the interval since startTime.
 	startTime              time.Time
@@ -51,9 +48,9 @@ type shedEstimate struct {
 	margin float64
 }
 
-// recordAnswers counts answerCount answers, and lateCount requests whose deadline preceded their answer.
+// RecordAnswers counts answerCount answers, and lateCount requests whose deadline preceded their answer.
 // Without hasBacklog it discards the interval, whose rate is the callers' and not the node's.
-func (s *shedder) recordAnswers(now time.Time, hasBacklog bool, answerCount, lateCount int) {
+func (s *Shedder) RecordAnswers(now time.Time, hasBacklog bool, answerCount, lateCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.answerCount, s.lateCount = s.answerCount+answerCount, s.lateCount+lateCount
@@ -69,7 +66,7 @@ func (s *shedder) recordAnswers(now time.Time, hasBacklog bool, answerCount, lat
 		s.weightedSeconds = s.weightedSeconds*shedHistoryWeight + elapsed.Seconds()
 		s.weightedAnswerCount = s.weightedAnswerCount*shedHistoryWeight + float64(s.answerCount)
 		if lateFraction := float64(s.lateCount) / float64(max(s.answerCount, s.lateCount, 1)); lateFraction > maxLateFraction {
-			s.margin = min(s.margin+shedMarginGain*lateFraction, maxShedMargin)
+			s.margin = min(s.margin+shedMarginGain*lateFraction, MaxShedMargin)
 		} else {
 			s.margin = max(s.margin-shedMarginDecay*elapsed.Seconds(), 0)
 		}
@@ -77,27 +74,28 @@ func (s *shedder) recordAnswers(now time.Time, hasBacklog bool, answerCount, lat
 	s.startTime, s.answerCount, s.lateCount = now, 0, 0
 }
 
-// shedLimit is a shedder's estimate at one time. The zero value refuses nothing.
-type shedLimit struct {
+// ShedLimit is a Shedder's estimate at one time. The zero value refuses nothing.
+type ShedLimit struct {
 	now            time.Time
-	timePerRequest time.Duration
+	TimePerRequest time.Duration
 }
 
-func (s *shedder) getLimit(now time.Time) shedLimit {
+// GetLimit returns the estimate at now.
+func (s *Shedder) GetLimit(now time.Time) ShedLimit {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.intervalCount < minShedIntervalCount || now.Sub(s.endTime) > maxShedAge {
-		return shedLimit{}
+		return ShedLimit{}
 	}
-	return shedLimit{now, time.Duration(s.margin * s.weightedSeconds / max(s.weightedAnswerCount, 1) * float64(time.Second))}
+	return ShedLimit{now, time.Duration(s.margin * s.weightedSeconds / max(s.weightedAnswerCount, 1) * float64(time.Second))}
 }
 
-// isTooLate reports whether the deadline of ctx precedes the answer to a request that follows inFlightCount others.
-func (l shedLimit) isTooLate(ctx context.Context, inFlightCount int) bool {
-	deadline, hasDeadline := ctx.Deadline()
-	return l.timePerRequest > 0 && hasDeadline && deadline.Sub(l.now) < l.timePerRequest*time.Duration(inFlightCount)
+// IsTooLate reports whether deadline, unless it is zero, precedes the answer to a request that follows inFlightCount others.
+func (l ShedLimit) IsTooLate(deadline time.Time, inFlightCount int) bool {
+	return l.TimePerRequest > 0 && !deadline.IsZero() && deadline.Sub(l.now) < l.TimePerRequest*time.Duration(inFlightCount)
 }
 
-func newShedError(target *node) *api.Error {
-	return api.Refusedf(api.Code_CODE_OVERLOADED, "node %s is overloaded and would answer after the call's deadline", target.address)
+// NewShedError returns the refusal of a call that the node at address would answer too late.
+func NewShedError(address string) *api.Error {
+	return api.Refusedf(api.Code_CODE_OVERLOADED, "node %s is overloaded and would answer after the call's deadline", address)
 }

@@ -1,0 +1,114 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/node"
+)
+
+// offerAppends offers loadFactor times the capacity of a FIFO server with 1,000 answers per second, on
+// virtual time. It counts the results of the appends that arrive after warmUpTime.
+func offerAppends(t *testing.T, isAssumed bool, loadFactor int, timeout, warmUpTime, duration time.Duration) (timelyCount, refusedCount, lateCount int64) {
+	synctest.Test(t, func(t *testing.T) {
+		service := &logService{node: &node.Node{}, limits: &limits{appendBytes: semaphore.NewWeighted(64 << 20)}}
+		request, idleTime := newAppendRequest("g", 1), time.Now()
+		var pending sync.WaitGroup
+		for start := time.Now(); time.Since(start) < duration; time.Sleep(time.Millisecond / time.Duration(loadFactor)) {
+			count := func(counter *int64, isMeasured bool) {
+				if isMeasured {
+					atomic.AddInt64(counter, 1)
+				}
+			}
+			isMeasured, deadline := time.Since(start) >= warmUpTime, appendDeadline{time: time.Now().Add(timeout)}
+			ctx, cancel := context.WithDeadline(t.Context(), deadline.time)
+			t.Cleanup(cancel)
+			if isAssumed {
+				deadline = appendDeadline{time: time.Now().Add(assumedAppendTimeout), isAssumed: true}
+			}
+			admission, err := service.admitAppend(ctx, request, requestOverheadBytes, deadline)
+			if err != nil {
+				requireCode(t, api.Code_CODE_OVERLOADED, err)
+				count(&refusedCount, isMeasured)
+				continue
+			}
+			idleTime = time.Now().Add(max(time.Until(idleTime), 0) + time.Millisecond)
+			delay := time.Until(idleTime)
+			pending.Go(func() {
+				time.Sleep(delay)
+				if service.releaseAppend(admission); delay < timeout {
+					count(&timelyCount, isMeasured)
+				} else {
+					count(&lateCount, isMeasured)
+				}
+			})
+		}
+		pending.Wait()
+		require.Zero(t, service.smallAppends.pendingCount.Load())
+	})
+	return timelyCount, refusedCount, lateCount
+}
+
+func TestNodeKeepsItsGoodputAtThreeTimesItsCapacity(t *testing.T) {
+	for _, isAssumed := range []bool{false, true} {
+		timelyCount, refusedCount, lateCount := offerAppends(t, isAssumed, 3, 2*time.Second, 8*time.Second, 28*time.Second)
+		require.Greater(t, timelyCount, int64(20_000*8/10), "isAssumed=%t", isAssumed)
+		require.Greater(t, refusedCount, 10*lateCount, "isAssumed=%t", isAssumed)
+	}
+}
+
+func TestNodeShedsNoBurstWithinItsDeadline(t *testing.T) {
+	for _, isAssumed := range []bool{false, true} {
+		_, refusedCount, lateCount := offerAppends(t, isAssumed, 3, 5*time.Second, 0, 2*time.Second)
+		require.Zero(t, refusedCount+lateCount, "isAssumed=%t", isAssumed)
+	}
+}
+
+func TestAppendStreamShedsOnlyAppendsWithATimeout(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, Config{})
+	leader, follower := c.createGroup(c.addresses[0], "g")
+	appendedCount := uint64(0)
+	for _, address := range []string{leader, follower} {
+		stream, err := api.NewLogClient(c.dial(address)).AppendStream(t.Context())
+		require.NoError(t, err)
+		var hasShed atomic.Bool
+		go func() {
+			for requestID, start := uint64(0), time.Now(); !hasShed.Load() && time.Since(start) < time.Minute; {
+				var message api.AppendRequests
+				for ; len(message.Requests) < 1000; requestID++ {
+					message.Requests = append(message.Requests, newAppendRequest("g", requestID))
+					message.Requests[len(message.Requests)-1].TimeoutMs = uint32(requestID % 2)
+				}
+				assert.NoError(t, stream.Send(&message))
+			}
+			assert.NoError(t, stream.CloseSend())
+		}()
+		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
+			for _, response := range message.Responses {
+				if response.Error == nil {
+					appendedCount++
+					continue
+				}
+				require.Equal(t, api.Outcome_OUTCOME_REFUSED, response.Error.Outcome, response.Error.Message)
+				if response.Error.Code == api.Code_CODE_OVERLOADED {
+					require.EqualValues(t, 1, response.RequestId%2, response.Error.Message)
+					hasShed.Store(true)
+				}
+			}
+		}
+		require.True(t, hasShed.Load())
+	}
+	status, err := api.NewLogClient(c.dial(leader)).GetGroup(t.Context(), &api.GetGroupRequest{Group: "g"})
+	require.NoError(t, err)
+	require.Equal(t, appendedCount, status.NextOffset)
+}
