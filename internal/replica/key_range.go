@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/milvale/sidelog/api"
@@ -22,7 +21,6 @@ type KeyRange struct {
 
 // OpenKeyRange returns the records whose sequence is in (afterSequence, throughSequence].
 func (s *Set) OpenKeyRange(groupID, afterSequence, throughSequence uint64) (*KeyRange, *api.Error) {
-	s.runOnReplica(groupID, func(r *replica) { r.raft.SubmitWrite() })
 	r, err := s.findReplica(Target{GroupID: groupID})
 	if err != nil {
 		return nil, err
@@ -36,7 +34,7 @@ func (s *Set) OpenKeyRange(groupID, afterSequence, throughSequence uint64) (*Key
 // VisitKeys visits each record once, in the order of the sequences, until visit returns false. visit must not change the record.
 func (k *KeyRange) VisitKeys(visit func(*pb.KeyRecord) bool) error {
 	pending := k.pending
-	slices.SortFunc(pending, func(a, b *pb.KeyRecord) int { return cmp.Compare(a.Result.GetSequence(), b.Result.GetSequence()) })
+	slices.SortFunc(pending, logstore.CompareKeySequences)
 	visitedSequence, isStopped := k.afterSequence, false
 	// A pending write may have reached the store since OpenKeyRange.
 	visitOnce := func(record *pb.KeyRecord) {

@@ -48,14 +48,15 @@ type KeyRead struct {
 
 	// queries must use no memory that changes.
 	queries []func(keyFinder)
-	// The next four fields describe the start of the read, and never change.
+	// The next four fields describe the start of the read.
 	store          *logstore.Store
 	keyCount       uint64
-	unsaved        logstore.PendingKeys
+	unsavedRecords []*pb.KeyRecord
 	hasImportIndex bool
-	// stored and err belong to Read. A nil record means that the store has none.
-	stored map[keyLookup]*pb.KeyRecord
-	err    error
+	// unsaved, stored and err belong to Read. A nil record means that the store has none.
+	unsaved logstore.PendingKeys
+	stored  map[keyLookup]*pb.KeyRecord
+	err     error
 	// applied holds the records that were applied since the start.
 	applied logstore.PendingKeys
 	// done gets nil once Read has run, or a refusal if the leadership ended first.
@@ -64,7 +65,11 @@ type KeyRead struct {
 
 // Read looks up the records. Any goroutine may call it, once, before Set.FinishKeyRead.
 func (k *KeyRead) Read() {
-	k.stored = make(map[keyLookup]*pb.KeyRecord, len(k.queries))
+	k.stored, k.unsaved = make(map[keyLookup]*pb.KeyRecord, len(k.queries)), make(logstore.PendingKeys, len(k.unsavedRecords))
+	slices.SortFunc(k.unsavedRecords, logstore.CompareKeySequences)
+	for _, record := range k.unsavedRecords {
+		k.unsaved.Add(record)
+	}
 	k.runQueries(k.queries...)
 }
 
@@ -119,7 +124,7 @@ type keyReader struct {
 // startRead requires that the leader has applied an entry of its term, and so holds no staged key.
 func (k *keyReader) startRead(r *replica, read *KeyRead) {
 	read.GroupID, read.store, read.hasImportIndex = r.log.GroupID(), r.set.Store, r.set.Store.HasImportIndex()
-	read.keyCount, read.unsaved = r.state.KeyCount, r.log.CloneUnsavedKeys()
+	read.keyCount, read.unsavedRecords = r.state.KeyCount, r.raft.ListPendingKeys()
 	k.reads = append(k.reads, read)
 	r.set.Host.ReadKeys(read)
 }

@@ -106,7 +106,6 @@ func (g *Group) CompleteWrite(write *logstore.Write) {
 	q.releasedCount += q.writes[0].messageCount
 	q.writes = slices.Delete(q.writes, 0, 1)
 	g.freeQueueIfEmpty()
-	g.log.Complete(write)
 	if g.leader != nil {
 		g.advanceCommit()
 	}
@@ -169,10 +168,10 @@ func (g *Group) listPendingWrites() []pendingWrite {
 // HasPendingWrites reports whether a submitted write is not durable yet.
 func (g *Group) HasPendingWrites() bool { return len(g.listPendingWrites()) > 0 }
 
-// ListPendingKeys returns the key records of the submitted writes that are not complete.
+// ListPendingKeys returns the key records that the log has, and that the store may not have yet.
 func (g *Group) ListPendingKeys() (records []*pb.KeyRecord) {
 	for _, pending := range g.listPendingWrites() {
 		records = append(records, pending.write.GetKeys()...)
 	}
-	return records
+	return append(records, g.log.GetUntakenKeys()...)
 }

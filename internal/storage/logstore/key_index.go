@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -89,7 +88,7 @@ func (s *Store) visitUnindexedKeys(groupID, afterSequence, throughSequence uint6
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(records, func(a, b *pb.KeyRecord) int { return cmp.Compare(a.Result.GetSequence(), b.Result.GetSequence()) })
+	slices.SortFunc(records, CompareKeySequences)
 	for _, record := range records {
 		if !visit(record) {
 			break

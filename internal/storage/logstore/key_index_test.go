@@ -25,9 +25,7 @@ func (n *testNode) putKeys(groupID uint64, first, last byte) {
 }
 
 func (n *testNode) commitLog(log *Log) {
-	write := log.TakeWrite()
-	require.NoError(n.t, n.store.Commit(write))
-	log.Complete(write)
+	require.NoError(n.t, n.store.Commit(log.TakeWrite()))
 }
 
 func (n *testNode) commitWrite(write *Write) error { return n.store.Commit(write) }

@@ -12,8 +12,7 @@ import (
 
 // Log is one replica's log as it will be once all its writes are durable, so
 // each change sees the earlier ones. One goroutine owns it. That owner takes
-// the accumulated changes with TakeWrite, commits the writes in order, and
-// passes each to Complete.
+// the accumulated changes with TakeWrite, and commits the writes in order.
 type Log struct {
 	store   *Store
 	groupID uint64
@@ -32,8 +31,7 @@ type Log struct {
 	// files lists the referenced side files in index order.
 	files []sidestore.FileName
 	held  []*sidestore.Payload
-	// unsavedKeys holds the key records of writes that are not complete.
-	unsavedKeys    PendingKeys
+	// stagedSequence is the result of GetStagedSequence.
 	stagedSequence uint64
 	// recoveredSequence is that of the last key that recovery found stored, or 0.
 	recoveredSequence uint64
@@ -369,15 +367,8 @@ func (l *Log) TakeWrite() *Write {
 	return write
 }
 
-// Complete tells the log that a write which it produced is durable.
-func (l *Log) Complete(write *Write) {
-	for _, record := range write.keys {
-		l.unsavedKeys.Remove(record)
-	}
-	if len(l.unsavedKeys) == 0 {
-		l.unsavedKeys = nil
-	}
-}
+// GetFirstCachedIndex returns the index from which VisitEntries needs no read of the store.
+func (l *Log) GetFirstCachedIndex() uint64 { return l.last.Index + 1 - uint64(len(l.cache)) }
 
 // Evict drops the entries through index from memory. They must be durable.
 func (l *Log) Evict(index uint64) {

@@ -98,7 +98,7 @@ func (w *Write) takeChanges(later *Write) {
 }
 
 // DropBlockedEntries drops the uncommitted entry whose missing file blocks write, and all later entries. It returns
-// that entry's index, or 0 if there is none. write must be a write of l that has not been passed to Complete.
+// that entry's index, or 0 if there is none. write must be a write of l whose completion the owner has not seen.
 func (l *Log) DropBlockedEntries(write *Write) (firstIndex uint64, err error) {
 	name := write.blockingFile.Load()
 	if name == nil || name.Index <= l.state.Commit || !slices.Contains(l.files, *name) {

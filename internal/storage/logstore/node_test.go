@@ -205,7 +205,6 @@ func (n *testNode) commit() error {
 	}
 	n.durable.Wait()
 	for _, pending := range n.pending {
-		pending.log.Complete(pending.write)
 		pending.log.Evict(pending.log.GetLast().Index)
 	}
 	n.pending = nil
@@ -220,7 +219,7 @@ func (n *testNode) waitForUnlinks() {
 	require.Eventually(n.t, func() bool { return n.files.GetStats().PendingUnlinkCount == 0 }, testTimeout, 100*time.Microsecond)
 }
 
-func readLogView(t *testing.T, log *Log, tombstone uint64) logView {
+func readLogView(t *testing.T, log *Log, tombstone uint64, pending ...pendingWrite) logView {
 	if log == nil {
 		return logView{tombstone: tombstone}
 	}
@@ -233,7 +232,7 @@ func readLogView(t *testing.T, log *Log, tombstone uint64) logView {
 		entries.WriteString(formatEntry(entry.Index, term, entry.Raft.Data))
 		return true
 	}))
-	records, err := listKeys(log)
+	records, err := listKeys(log, pending...)
 	require.NoError(t, err)
 	keys := map[byte]uint64{}
 	for _, record := range records {
@@ -299,15 +298,17 @@ func (n *testNode) listSideFiles() []string {
 }
 
 // listKeys returns the stored key records of log, followed by the unsaved ones that add to or replace them.
-func listKeys(log *Log) (records []*pb.KeyRecord, err error) {
+func listKeys(log *Log, pending ...pendingWrite) (records []*pb.KeyRecord, err error) {
 	err = scanKeys(log.store.reader, makeGroupBounds(prefixKey, log.groupID), func(record *pb.KeyRecord) bool {
 		records = append(records, record)
 		return true
 	})
-	for _, unsaved := range log.unsavedKeys {
-		records = append(records, unsaved[len(unsaved)-1])
+	for _, unsaved := range pending {
+		if unsaved.log == log {
+			records = append(records, unsaved.write.GetKeys()...)
+		}
 	}
-	return records, err
+	return append(records, log.GetUntakenKeys()...), err
 }
 
 // moveEntriesToPebble stores all entries as format 1 did. No write may be pending.

@@ -124,7 +124,7 @@ func runRandomHistory(n *testNode, random *rand.Rand, hasFormat1Entries bool) {
 			n.runCommand(line)
 			for groupID, log := range n.logs {
 				model := n.models[groupID]
-				expected, actual := model.getView(), readLogView(n.t, log, model.tombstone)
+				expected, actual := model.getView(), readLogView(n.t, log, model.tombstone, n.pending...)
 				if line != "commit" {
 					// Until a snapshot's write is durable, the log still finds the keys that it drops.
 					expected.keys, actual.keys = "", ""

@@ -12,7 +12,10 @@ import (
 
 func requireKeySequence(t *testing.T, log *Log, id byte, expected uint64) {
 	t.Helper()
-	hash, unsaved := KeyHash(makeKeyRecord(id, 0).KeyHash), log.CloneUnsavedKeys()
+	hash, unsaved := KeyHash(makeKeyRecord(id, 0).KeyHash), PendingKeys{}
+	for _, record := range log.GetUntakenKeys() {
+		unsaved.Add(record)
+	}
 	stored, err := log.store.GetKey(log.groupID, hash)
 	require.NoError(t, err)
 	record := cmp.Or(unsaved.FindLatest(KeyTerm{TermKey, hash}, math.MaxUint64), stored)
@@ -37,14 +40,13 @@ func TestAppliedKeyDoesNotReplaceALaterStagedRecord(t *testing.T) {
 	requireKeySequence(t, log, 1, 5)
 }
 
-func TestLookupFindsTheLatestOfTwoUnsavedRecords(t *testing.T) {
-	n := startTestNode(t)
-	n.runScript("create g2\ncommit")
-	log := n.logs[2]
-	log.PutKey(makeKeyRecord(1, 1))
-	first := log.TakeWrite()
-	log.PutKey(makeKeyRecord(1, 2))
-	require.NoError(t, n.store.Commit(first))
-	log.Complete(first)
-	requireKeySequence(t, log, 1, 2)
+func TestLookupFindsTheLatestOfTwoPendingRecords(t *testing.T) {
+	var pending PendingKeys
+	first, second := makeKeyRecord(1, 1), makeKeyRecord(1, 2)
+	term := KeyTerm{TermKey, KeyHash(first.KeyHash)}
+	pending.Add(first)
+	pending.Add(second)
+	require.Same(t, second, pending.FindLatest(term, math.MaxUint64))
+	pending.Remove(first)
+	require.Same(t, second, pending.FindLatest(term, math.MaxUint64))
 }

@@ -40,7 +40,7 @@ var raftMutations = []mutation{
 	},
 	{
 		"keys-unsaved-before-read", "replica/key_read.go",
-		[]edit{{"r.log.CloneUnsavedKeys()", "nil"}},
+		[]edit{{"r.raft.ListPendingKeys()", "nil"}},
 		test{"testing/simulation", "TestKeyThatIsUnsavedDuringItsReadIsADuplicate"},
 	},
 	{
