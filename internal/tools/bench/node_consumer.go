@@ -88,7 +88,7 @@ func (d *driver) saveOnNode(ctx context.Context, g *group, address string, offse
 	d.checks.update(func(checks *Checks) {
 		if result.Method == client.MethodLinked {
 			checks.LinkCount++
-		} else if result.Method == client.MethodCopied {
+		} else if result.CopyReason != "" {
 			checks.add(Checks{CopyCount: 1, CopyReason: result.CopyReason})
 		}
 	})
