@@ -38,7 +38,7 @@ func (n *Node) CheckReplica(ctx context.Context, groupID, fromIndex, throughInde
 // CheckFunc is the type of Node.CheckReplica.
 type CheckFunc = func(ctx context.Context, groupID, fromIndex, throughIndex uint64) (*pb.ReplicaCheck, error)
 
-// ScanStore reads the whole main store from the device once. The result is a CheckReplica that reads only side files from the device again.
+// ScanStore precedes the checks of most replicas. The result is a CheckReplica with which the main store is read from the device about once.
 func (n *Node) ScanStore(ctx context.Context) (CheckFunc, error) {
 	damagedTables, err := n.checkTables(ctx, false)
 	if err != nil {

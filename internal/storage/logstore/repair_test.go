@@ -74,7 +74,7 @@ func TestDamagedEntriesAreListedAndRepaired(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, result.Damaged)
 		require.Zero(t, result.NextIndex)
-		suspects, err := n.store.ScrubSegments(func(int) error { return nil })
+		suspects, _, err := n.store.ScrubSegmentBatch(0, func(int) error { return nil })
 		require.NoError(t, err)
 		if hasOneTransaction := script == ""; hasOneTransaction {
 			require.Equal(t, []*pb.EntryRange{{First: 2, Last: 9}}, suspects[2])

@@ -50,13 +50,9 @@ func (s *Store) ScrubEntries(groupID, firstIndex uint64, maxBytes int) (result S
 	return result, err
 }
 
-// ScrubSegments reads all segments sequentially, and returns by group the entries in transactions that are altered or
+// ScrubSegmentBatch reads one batch of segments sequentially, and returns by group the entries in transactions that are altered or
 // unreadable, even with an error. ScrubEntries tells which of them are damaged. pace is as in ScrubIndex.
-func (s *Store) ScrubSegments(pace func(sizeBytes int) error) (map[uint64][]*pb.EntryRange, error) {
-	return collectSuspects(func(visit entryVisitFunc) error { return s.segments.Scrub(false, pace, visit) })
-}
-
-// ScrubSegmentBatch is ScrubSegments for one batch of a pass. endNumber and nextEndNumber are as in segmentlog.Log.ScrubBatch.
+// endNumber and nextEndNumber are as in segmentlog.Log.ScrubBatch.
 // Each batch also scans the index, so it holds at least twice the index's size.
 func (s *Store) ScrubSegmentBatch(endNumber uint64, pace func(sizeBytes int) error) (suspects map[uint64][]*pb.EntryRange, nextEndNumber uint64, err error) {
 	const minBatchBytes = 1 << 30
@@ -67,10 +63,10 @@ func (s *Store) ScrubSegmentBatch(endNumber uint64, pace func(sizeBytes int) err
 	return suspects, nextEndNumber, err
 }
 
-// ListSuspectEntries is ScrubSegments for the segments whose first damage a read, a rewrite,
-// the start or ScrubSegments has met since the last call. Without any, it does no I/O.
+// ListSuspectEntries is ScrubSegmentBatch for the segments whose first damage a read, a rewrite,
+// the start or a scrub has met since the last call. Without any, it does no I/O.
 func (s *Store) ListSuspectEntries(pace func(sizeBytes int) error) (map[uint64][]*pb.EntryRange, error) {
-	return collectSuspects(func(visit entryVisitFunc) error { return s.segments.Scrub(true, pace, visit) })
+	return collectSuspects(func(visit entryVisitFunc) error { return s.segments.ScrubNewDamage(pace, visit) })
 }
 
 type entryVisitFunc = func(groupID, index uint64)

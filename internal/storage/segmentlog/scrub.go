@@ -11,21 +11,36 @@ import (
 	"github.com/milvale/sidelog/internal/storage/disk"
 )
 
-// Scrub reads segments sequentially, and then scans the index once. It passes visit each entry that
-// lies in an invalid or unreadable transaction, in no order and possibly twice. Only a read of such an entry
-// shows whether it is damaged. pace receives the size of each read, and its error ends the scrub.
-//
-// With onlyNewDamage it reads only the segments in which damage has been noticed, each
+// ScrubNewDamage is scrubSegments for those in which damage has been noticed, each
 // once, so that one failed read leads to the repair of a whole segment (I13).
-func (l *Log) Scrub(onlyNewDamage bool, pace func(sizeBytes int) error, visit func(groupID, index uint64)) error {
+func (l *Log) ScrubNewDamage(pace func(sizeBytes int) error, visit func(groupID, index uint64)) error {
 	return l.scrubSegments(l.selectSegments(func(s *segment) bool {
-		isSelected := !onlyNewDamage || (s.hasDamage.Load() && !s.isScrubbed)
-		s.isScrubbed = s.isScrubbed || (isSelected && onlyNewDamage)
+		isSelected := s.hasDamage.Load() && !s.isScrubbed
+		s.isScrubbed = s.isScrubbed || isSelected
 		return isSelected
 	}), pace, visit)
 }
 
-// ScrubBatch is Scrub for the last minBytes of the segments whose numbers are below endNumber. It returns the endNumber of the
+// ScrubInterleaved precedes a read of all groups in the order of their IDs. Afterwards the page cache has only what the device holds.
+// It is scrubSegments for those in which that read would cost a page for each small entry. It only evicts the others,
+// so that they are read once even if they exceed the page cache.
+func (l *Log) ScrubInterleaved(pace func(sizeBytes int) error, visit func(groupID, index uint64)) error {
+	var interleaved []*segment
+	var tailNumber uint64
+	for _, s := range l.selectSegments(func(*segment) bool { tailNumber = l.tail.segment; return true }) {
+		if !s.hasSurvivors && (s.number == tailNumber || l.isInterleaved(s)) {
+			interleaved = append(interleaved, s)
+			continue
+		}
+		disk.DropPageCache(l.config.FS, s.path)
+		if err := pace(pageBytes); err != nil {
+			return err
+		}
+	}
+	return l.scrubSegments(interleaved, pace, visit)
+}
+
+// ScrubBatch is scrubSegments for the last minBytes of the segments whose numbers are below endNumber. It returns the endNumber of the
 // next batch. A pass starts with 0, and has ended at 0. Batches descend, so that a pass ends however fast the log grows.
 func (l *Log) ScrubBatch(endNumber uint64, minBytes int64, pace func(sizeBytes int) error, visit func(groupID, index uint64)) (uint64, error) {
 	segments := l.selectSegments(func(s *segment) bool { return endNumber == 0 || s.number < endNumber })
@@ -54,6 +69,9 @@ func (l *Log) selectSegments(isSelected func(*segment) bool) (segments []*segmen
 	return segments
 }
 
+// scrubSegments reads segments sequentially, and then scans the index once. It passes visit each entry that
+// lies in an invalid or unreadable transaction, in no order and possibly twice. Only a read of such an entry
+// shows whether it is damaged. pace receives the size of each read, and its error ends the scrub.
 func (l *Log) scrubSegments(segments []*segment, pace func(sizeBytes int) error, visit func(groupID, index uint64)) error {
 	if len(segments) == 0 {
 		return nil

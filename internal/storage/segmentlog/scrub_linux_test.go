@@ -1,6 +1,7 @@
 package segmentlog
 
 import (
+	"os"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,6 +55,31 @@ func TestScrubReadsCachedSegmentsFromTheDevice(t *testing.T) {
 	cachedBytes := measureScrub()
 	disk.DropPageCache(l.fs, l.writer.segment.path)
 	require.GreaterOrEqual(t, cachedBytes, min(measureScrub(), 4<<20)/2)
+}
+
+// A file system without a device, such as tmpfs, cannot fail this test.
+func TestScrubInterleavedEvictsTheSegmentsThatItSkips(t *testing.T) {
+	l := newTestLog(t, vfs.Default)
+	l.config.Directory, l.config.SegmentBytes = t.TempDir(), 8<<20
+	require.NoError(t, l.open())
+	l.addEntries(1, 4, 1<<20)
+	l.commit()
+	skippedPath := l.writer.segment.path
+	for l.writer.segment.path == skippedPath {
+		l.addEntries(1, 1, 1<<20)
+		l.commit()
+	}
+	measureRead := func() uint64 {
+		initialBytes := readIOCounters(t).ReadBytes
+		_, err := os.ReadFile(skippedPath)
+		require.NoError(t, err)
+		return readIOCounters(t).ReadBytes - initialBytes
+	}
+	measureRead()
+	require.Less(t, l.measureInterleavedScrub(), int64(4<<20))
+	scrubbedBytes := measureRead()
+	disk.DropPageCache(l.fs, skippedPath)
+	require.GreaterOrEqual(t, scrubbedBytes, min(measureRead(), 4<<20)/2)
 }
 
 // The repair ignores an entry whose cached page is intact.

@@ -1,14 +1,41 @@
 package segmentlog
 
 import (
+	"math"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
 func (l *testLog) listSuspects(onlyNewDamage bool) (indexes []uint64) {
-	require.NoError(l.t, l.Scrub(onlyNewDamage, func(int) error { return nil }, func(_, index uint64) { indexes = append(indexes, index) }))
+	pace, visit := func(int) error { return nil }, func(_, index uint64) { indexes = append(indexes, index) }
+	if onlyNewDamage {
+		require.NoError(l.t, l.ScrubNewDamage(pace, visit))
+	} else {
+		_, err := l.ScrubBatch(0, math.MaxInt64, pace, visit)
+		require.NoError(l.t, err)
+	}
 	return indexes
+}
+
+func (l *testLog) measureInterleavedScrub() (scannedBytes int64) {
+	pace := func(sizeBytes int) error { scannedBytes += int64(sizeBytes); return nil }
+	require.NoError(l.t, l.ScrubInterleaved(pace, func(uint64, uint64) { l.t.Error("an intact entry is a suspect") }))
+	return scannedBytes
+}
+
+func TestScrubInterleavedSkipsSortedSegments(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l, writtenBytes := startMaintainedLog(t)
+		l.commitSmallEntries()
+		committedBytes := writtenBytes.Load()
+		require.Greater(t, l.measureInterleavedScrub(), committedBytes*3/4)
+		time.Sleep(5 * sortAge)
+		require.Less(t, l.measureInterleavedScrub(), committedBytes/4)
+	})
 }
 
 func TestScrubFindsTheEntriesOfInvalidTransactions(t *testing.T) {

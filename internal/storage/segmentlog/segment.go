@@ -32,7 +32,7 @@ type segment struct {
 	hasDamage atomic.Bool
 	// shortReadCount counts the reads of less than a page.
 	shortReadCount atomic.Int64
-	// isScrubbed means that Scrub has taken the segment because of hasDamage.
+	// isScrubbed means that ScrubNewDamage has taken the segment because of hasDamage.
 	isScrubbed bool
 	sizeBytes  int64
 	// liveBytes is the size of the entries that the rows locate in the segment.
