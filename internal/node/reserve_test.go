@@ -121,6 +121,33 @@ func TestFullFollowerStoresDeferredCommandsOnceTheQuorumNeedsIt(t *testing.T) {
 	}, withTinyReserve)
 }
 
+// Virtual time stands still while the fences commit, so no ping tells the leader of its followers' levels.
+func TestFencesBeforeTheNextPingLeaveTheReserveOfANeededFollower(t *testing.T) {
+	t.Parallel()
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, follower := c.createGroup(), c.nodes[2]
+		g.appendRecords(generateData(1, 100_000))
+		c.nodes[1].stop()
+		time.Sleep(5 * time.Second)
+		defer follower.setFaults(faultfs.Faults{})
+		var err error
+		for err == nil {
+			takeFreeBytes(follower)
+			err = g.repeatFence(1)
+		}
+		requireCode(t, api.Code_CODE_DISK_FULL, err)
+		require.NoError(t, g.tryTruncation(1))
+		require.Zero(t, follower.writer.GetStallDuration(), "a commit waits for space")
+	}, withTinyReserve)
+}
+
+// Without the file, each save of the positions is a commit, which takes a block of the reserve.
+func TestFirstStartCreatesThePeerPositionFile(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		require.Positive(t, c.nodes[0].measureMainStoreFiles(logstore.PeerPositionFileName))
+	})
+}
+
 func TestLeaderWithALowReserveHandsOverToAFollowerThatRefusesWrites(t *testing.T) {
 	t.Parallel()
 	runCluster(t, func(t *testing.T, c *testCluster) {

@@ -99,7 +99,7 @@ func (r *replica) countStorable(entries []logstore.RaftEntry, usesReserve bool) 
 			continue
 		}
 		body := decodeBody(entry)
-		if (isFull && (len(body.Batches) > 0 || (defersWrites && isDeferrable(body.Command)))) || (body.Payload != nil && !r.log.HoldPayload(body.Payload)) {
+		if (isFull && (len(body.Batches) > 0 || (defersWrites && isDeferrable(body.Command)) || r.delaysCommand(entry))) || (body.Payload != nil && !r.log.HoldPayload(body.Payload)) {
 			return count
 		}
 	}

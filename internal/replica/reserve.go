@@ -76,6 +76,12 @@ func (r *replica) defersWrites(entries []logstore.RaftEntry) bool {
 	return r.hasLowReserve() && (r.hasQuorumOfOtherStores(disk.SpaceReserveLow) || r.backlogExceedsCommandReserve(entries))
 }
 
+// delaysCommand reports whether this follower stores entry only once gateState.isQuorumWaiting. The leader learns of the low reserve
+// only from its next ping. Until then it may propose hundreds of commands that free nothing, and the commit of each takes a block.
+func (r *replica) delaysCommand(entry logstore.RaftEntry) bool {
+	return entry.Index > r.gate.stall.leaderCommit && r.hasLowReserve() && isDeferrable(decodeBody(entry).Command)
+}
+
 // backlogExceedsCommandReserve reports whether the missed entries exceed the command reserve, so that storing them
 // would only stall every group of the store. It assumes that the later ones have the mean size of those in entries.
 func (r *replica) backlogExceedsCommandReserve(entries []logstore.RaftEntry) bool {
