@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -10,53 +11,30 @@ import (
 )
 
 const (
-	ballastFileName                = "ballast"
-	maxBallastBytes                = 16 << 20
+	// A file grows in several extents, because Btrfs frees nothing of a partly truncated one.
 	minExtentBytes, maxExtentCount = 32 << 10, 64
-	// maxWrittenBallastBytes applies without fallocate, where every byte must be written.
-	maxWrittenBallastBytes = 256 << 10
-	// maxGrowthBytes is how much of the rewrite ballast one poll writes without fallocate.
+	// maxGrowthBytes is how much one call writes without fallocate.
 	maxGrowthBytes = 4 << 20
 )
 
-// ballast is a file whose removal gives the main store room for votes and
-// truncations after another program has filled the file system.
+// ballast is a file that holds free space.
 type ballast struct {
 	fs     vfs.FS
 	path   string
 	logger *slog.Logger
-	// token orders creations and removals. It is a channel because it is held across I/O.
+	// token orders the changes of the file. It is a channel because it is held across I/O.
 	token chan struct{}
+	// keptBytes is the size below which shrinkFile does not go.
+	keptBytes atomic.Int64
 }
 
 func newBallast(fs vfs.FS, path string, logger *slog.Logger) ballast {
 	return ballast{fs: fs, path: path, logger: logger, token: make(chan struct{}, 1)}
 }
 
-// RetryWithBallast repeats operation while it hits a full disk and a ballast of the data directory can free more. It needs no
-// open Volume. The steps double, because XFS needs room for a whole transaction.
-func RetryWithBallast(fs vfs.FS, directory string, operation func() error) error {
-	err := operation()
-	for IsFull(err) && releaseInode(fs, directory) {
-		err = operation()
-	}
-	if IsFull(err) && fs.Remove(fs.PathJoin(directory, ballastFileName)) == nil && localfile.SyncDirectoryFS(fs, directory) == nil {
-		err = operation()
-	}
-	for _, name := range []string{startBallastFileName, compactionBallastFileName, rewriteBallastFileName} {
-		b := newBallast(fs, fs.PathJoin(directory, name), nil)
-		for stepBytes := int64(startBallastStepBytes); IsFull(err) && b.shrinkFile(stepBytes); stepBytes *= 2 {
-			err = operation()
-		}
-	}
-	return err
-}
-
-// RemoveBallasts frees the space that a volume which is no longer used has reserved.
-func RemoveBallasts(fs vfs.FS, directory string) {
-	for _, name := range []string{ballastFileName, startBallastFileName, inodeBallastDirectoryName} {
-		_ = fs.RemoveAll(fs.PathJoin(directory, name)) // What remains is harmless.
-	}
+func (b *ballast) lock() (unlock func()) {
+	b.token <- struct{}{}
+	return func() { <-b.token }
 }
 
 // measureBytes asks the file system each time, because an operator may delete the file.
@@ -68,44 +46,24 @@ func (b *ballast) measureBytes() int64 {
 	return info.Size()
 }
 
-// allocateExtents extends file from fromBytes to sizeBytes in steps, because Btrfs frees nothing of a partly truncated extent.
-func allocateExtents(file vfs.File, fromBytes, sizeBytes int64, allocate func(vfs.File, int64, int64) error) (err error) {
-	for stepBytes := max(minExtentBytes, RoundUpToBlock(sizeBytes/maxExtentCount)); err == nil && fromBytes < sizeBytes; fromBytes += stepBytes {
-		err = allocate(file, fromBytes, min(fromBytes+stepBytes, sizeBytes))
-	}
-	return err
-}
-
-// createFile does nothing if the file exists. After a failure the next poll calls it again.
-func (b *ballast) createFile(sizeBytes int64) {
-	b.token <- struct{}{}
-	defer func() { <-b.token }()
-	if b.measureBytes() > 0 {
-		return
-	}
-	file, err := b.fs.Create(b.path, vfs.WriteCategoryUnspecified)
-	if err == nil {
-		if err = allocateExtents(file, 0, sizeBytes, callFallocate); errors.Is(err, errors.ErrUnsupported) {
-			_, err = file.Write(make([]byte, min(sizeBytes, maxWrittenBallastBytes)))
-		}
-		// A start after a power loss may need the space.
-		err = errors.Join(err, file.Sync(), file.Close(), localfile.SyncDirectoryFS(b.fs, b.fs.PathDir(b.path)))
-	}
-	if err != nil {
-		b.logger.Debug("cannot create the ballast file", "path", b.path, "error", err)
-	}
-}
+func (b *ballast) getReleasableBytes() int64 { return max(b.measureBytes()-b.keptBytes.Load(), 0) }
 
 // growFile extends the file to sizeBytes, or creates it. After a failure the next poll calls it again.
 func (b *ballast) growFile(sizeBytes int64) {
-	b.token <- struct{}{}
-	defer func() { <-b.token }()
+	defer b.lock()()
+	fromBytes := b.measureBytes()
+	if fromBytes >= sizeBytes {
+		return
+	}
 	file, err := b.fs.OpenReadWrite(b.path, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		if err = allocateExtents(file, b.measureBytes(), sizeBytes, allocateBlocksFrom); errors.Is(err, errors.ErrUnsupported) {
-			currentBytes := min(b.measureBytes(), sizeBytes)
-			_, err = file.WriteAt(make([]byte, min(sizeBytes-currentBytes, maxGrowthBytes)), currentBytes)
+		for offset, stepBytes := fromBytes, max(minExtentBytes, RoundUpToBlock(sizeBytes/maxExtentCount)); err == nil && offset < sizeBytes; offset += stepBytes {
+			err = allocateBlocksFrom(file, offset, min(offset+stepBytes, sizeBytes))
 		}
+		if errors.Is(err, errors.ErrUnsupported) {
+			_, err = file.WriteAt(make([]byte, min(sizeBytes-fromBytes, maxGrowthBytes)), fromBytes)
+		}
+		// A start after a power loss may need the space.
 		err = errors.Join(err, file.Sync(), file.Close(), localfile.SyncDirectoryFS(b.fs, b.fs.PathDir(b.path)))
 	}
 	if err != nil {
@@ -115,8 +73,7 @@ func (b *ballast) growFile(sizeBytes int64) {
 
 // removeFile reports whether it freed space.
 func (b *ballast) removeFile() bool {
-	b.token <- struct{}{}
-	defer func() { <-b.token }()
+	defer b.lock()()
 	if b.measureBytes() == 0 || b.fs.Remove(b.path) != nil {
 		return false
 	}
@@ -124,44 +81,16 @@ func (b *ballast) removeFile() bool {
 	return true
 }
 
-// shrinkFile frees releasedBytes or whatever is left, and reports whether it freed space.
-func (b *ballast) shrinkFile(releasedBytes int64) bool { return b.shrinkFileAbove(releasedBytes, 0) }
-
-// shrinkFileAbove is shrinkFile for the bytes after the first keptBytes.
-func (b *ballast) shrinkFileAbove(releasedBytes, keptBytes int64) bool {
-	b.token <- struct{}{}
-	defer func() { <-b.token }()
-	sizeBytes := b.measureBytes()
+// shrinkFile frees releasedBytes or whatever is left above keptBytes, and reports whether it freed space.
+func (b *ballast) shrinkFile(releasedBytes int64) bool {
+	defer b.lock()()
+	sizeBytes, keptBytes := b.measureBytes(), b.keptBytes.Load()
 	if sizeBytes <= keptBytes {
 		return false
 	}
 	err := truncateDurably(b.fs, b.path, max(sizeBytes-RoundUpToBlock(releasedBytes), keptBytes))
-	if errors.Is(err, errors.ErrUnsupported) {
+	if errors.Is(err, errors.ErrUnsupported) && !isSegment(b.fs, b.path) {
 		err = b.fs.Remove(b.path)
 	}
 	return err == nil
-}
-
-func computeBallastBytes(quota, disk spaceLimit) int64 {
-	return min(quota.unitBytes/2, disk.unitBytes/2, maxBallastBytes)
-}
-
-func (a *Account) getBallastBytes() int64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return computeBallastBytes(a.getLimitsLocked())
-}
-
-// fillBallast extends b towards sizeBytes, and leaves marginBytes free.
-func (a *Account) fillBallast(b *ballast, sizeBytes, marginBytes int64) {
-	currentBytes := b.measureBytes()
-	if sizeBytes = min(sizeBytes, currentBytes+a.measureFreeBytes()-marginBytes) &^ (BlockBytes - 1); sizeBytes > currentBytes {
-		b.growFile(sizeBytes)
-	}
-}
-
-// lockFilling keeps other goroutines from extending the ballasts.
-func (a *Account) lockFilling() (unlock func()) {
-	a.fillToken <- struct{}{}
-	return func() { <-a.fillToken }
 }

@@ -173,29 +173,13 @@ func (v *Volume) persistOverlayIfItFits() error {
 	missingBytes := v.overlay.getRequiredBytes() + persistMarginBytes - v.space.measureFreeBytes()
 	// Without the overlay, flushes need the ballast, so there must be room for all of it.
 	hasRoomForBallast := v.space.ballast.measureBytes()+v.overlay.measureDeferredBytes()-missingBytes >= v.space.getBallastBytes()
-	if !hasRoomForBallast || measureInodes(v.config.FS, v.config.Directory).freeCount < v.overlay.countFiles()+openInodeCount || !v.releaseBallast(missingBytes) {
+	if !hasRoomForBallast || measureInodes(v.config.FS, v.config.Directory).freeCount < v.overlay.countFiles()+openInodeCount || !v.space.releaseBytes(missingBytes) {
 		return nil
 	}
 	defer v.space.fillBallastsLocked(restoreMarginBytes)
 	if err := v.overlay.persistFiles(); err != nil {
 		return err
 	}
-	v.space.ballast.createFile(v.space.getBallastBytes())
+	v.space.createBallast()
 	return nil
-}
-
-// releaseBallast frees missingBytes, or nothing if the ballasts do not hold that much.
-func (v *Volume) releaseBallast(missingBytes int64) bool {
-	a := v.space
-	ballastBytes, rewriteBytes := a.ballast.measureBytes(), a.rewriteBallast.measureBytes()
-	if missingBytes > ballastBytes+rewriteBytes+a.startBallast.getReleasableBytes() {
-		return false
-	}
-	if missingBytes > 0 {
-		a.ballast.removeFile()
-	}
-	if missingBytes -= ballastBytes; missingBytes > 0 {
-		a.rewriteBallast.shrinkFile(missingBytes)
-	}
-	return missingBytes <= rewriteBytes || a.startBallast.releaseSpareBytes(missingBytes-rewriteBytes)
 }

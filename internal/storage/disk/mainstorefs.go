@@ -103,6 +103,7 @@ func (m *mainStoreFS) Rename(oldName, newName string) error {
 // Remove frees a table or a segment in steps. Pebble calls it in the background, once no
 // version needs the table. Under the overlay, the MANIFEST on the disk still does.
 func (m *mainStoreFS) Remove(path string) error {
+	m.volume.space.endLoan(path)
 	if v := m.volume; (strings.HasSuffix(path, ".sst") || isSegment(m, path)) && !v.overlay.isActive.Load() {
 		sizeBytes, err := GetUnsharedSize(v.config.FS, path)
 		for err == nil && sizeBytes > FreeStepBytes && v.GetSpaceLevel() == SpaceOK && !v.isStopping.Load() {
@@ -142,7 +143,7 @@ func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation f
 		switch {
 		case err == nil:
 			return nil
-		case IsFull(err) && m.releaseSpace(category, stepBytes):
+		case IsFull(err) && m.volume.releaseSpace(category, stepBytes):
 			stepBytes = min(2*stepBytes, maxCommitStepBytes)
 		case isTableCategory(category):
 			m.failedCategories.Store(category, true)
@@ -161,24 +162,6 @@ func (m *mainStoreFS) retryWhileFull(category vfs.DiskWriteCategory, operation f
 	}
 }
 
-// releaseSpace spends some of the ballasts that a write of category may use, and reports whether there was any.
-// A commit releases only stepBytes, because another program may take what it does not use.
-func (m *mainStoreFS) releaseSpace(category vfs.DiskWriteCategory, stepBytes int64) bool {
-	space := m.volume.space
-	switch category {
-	case compactionCategory:
-		return space.compactionBallast.isLent.Load() && space.compactionBallast.releaseStep()
-	case flushCategory:
-		// A backlog of flushes stalls Pebble, and with it the checkpoints that free segments.
-		return space.handleDiskFull() || space.compactionBallast.releaseStep() || (m.volume.hasFlushBacklog.Load() && space.releaseRewriteStep())
-	case SurvivorCategory:
-		return space.handleDiskFull() || space.releaseRewriteStep()
-	default:
-		return space.handleDiskFull() || space.startBallast.releaseSpareBytes(stepBytes) ||
-			space.rewriteBallast.shrinkFile(stepBytes) || space.compactionBallast.shrinkFile(stepBytes)
-	}
-}
-
 // mainStoreFile is a file that Pebble writes sequentially.
 type mainStoreFile struct {
 	vfs.File
@@ -188,8 +171,6 @@ type mainStoreFile struct {
 	sizeBytes, dirtyBytes int64
 	// startWALBytes is fs.walBytes at a table's first write.
 	startWALBytes int64
-	// borrowedBytes is the size of the rewrite ballast that the file overwrites, or 0.
-	borrowedBytes int64
 }
 
 func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
@@ -198,9 +179,6 @@ func (f *mainStoreFile) Write(data []byte) (writtenCount int, err error) {
 		writtenCount += count
 		return err
 	})
-	if IsFull(err) && f.sizeBytes+int64(len(data)) <= f.borrowedBytes {
-		f.fs.volume.space.hasFailedOverwrite.Store(true)
-	}
 	f.fs.volume.space.recordMainStoreWrite(int64(writtenCount))
 	if f.category == walCategory {
 		f.fs.walBytes.Add(int64(writtenCount))

@@ -85,9 +85,7 @@ func (a *Account) ChargeCommandReserve(entryBytes int64) {
 // HasBackgroundRoom reports whether a commit that can wait, and that frees space only after a compaction, leaves the ballasts alone (I15).
 // It ignores the cap, and its threshold is below the end of the quorum reserve, so that a node which its own data has filled still has this room.
 func (a *Account) HasBackgroundRoom() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	_, disk := a.getLimitsLocked()
+	_, disk := a.getLimits()
 	return disk.availableBytes >= disk.unitBytes/4 && SpaceLevel(a.level.Load()) < SpaceReserveLow
 }
 

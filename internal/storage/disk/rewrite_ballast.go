@@ -1,8 +1,6 @@
 package disk
 
 import (
-	"math/bits"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/milvale/sidelog/internal/localfile"
@@ -13,13 +11,7 @@ import (
 // overwrites this file, and a freed segment replaces it, so that another program gets none of its blocks.
 // A file system that copies on write cannot reuse blocks, so there the copy releases the ballast in steps.
 
-const (
-	rewriteBallastFileName = "ballast.rewrite"
-	maxSegmentBytes        = 32 << 20
-	minSegmentBytes        = 8 << 10
-	// rewriteBallastStepCount is the number of steps that release the whole ballast.
-	rewriteBallastStepCount = 32
-)
+const minSegmentBytes, maxSegmentBytes = 8 << 10, 32 << 20
 
 // GetSegmentBytes returns the size of the main store's segments on a disk of capacityBytes.
 func GetSegmentBytes(capacityBytes int64) int64 {
@@ -31,31 +23,13 @@ func getMaxRewriteBallastBytes(capacityBytes int64) int64 {
 	return GetSegmentBytes(capacityBytes) * 5 / 4
 }
 
-// getRewriteBallastBytes returns the size that the rewrite ballast should have, and that of one step.
-func (a *Account) getRewriteBallastBytes() (sizeBytes, stepBytes int64) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	sizeBytes = getMaxRewriteBallastBytes(min(a.maxDiskBytes, a.diskTotalBytes))
-	// No copy exceeds the main store. Rounding up to a power of two makes growth rare.
-	mainStoreBytes := a.getMainStoreBytesLocked()
-	sizeBytes = min(sizeBytes, min(mainStoreBytes, 1)<<bits.Len64(uint64(mainStoreBytes)))
-	return RoundUpToBlock(sizeBytes), max(startBallastStepBytes, sizeBytes/rewriteBallastStepCount)
-}
-
-// releaseRewriteStep reports whether it freed space.
-func (a *Account) releaseRewriteStep() bool {
-	_, stepBytes := a.getRewriteBallastBytes()
-	return a.rewriteBallast.shrinkFile(stepBytes)
-}
-
 // BorrowRewriteBallast renames the ballast to path and opens it for a rewrite. It returns nil if the rewrite must create a file instead.
 func (v *Volume) BorrowRewriteBallast(path string) (file vfs.File, sizeBytes int64) {
 	a, b := v.space, &v.space.rewriteBallast
 	if v.GetSpaceLevel() == SpaceOK || a.hasFailedOverwrite.Load() || a.measureFreeBytes() >= getMaxRewriteBallastBytes(v.GetCapacityBytes()) {
 		return nil, 0
 	}
-	b.token <- struct{}{}
-	defer func() { <-b.token }()
+	defer b.lock()()
 	sizeBytes, err := GetUnsharedSize(b.fs, b.path)
 	if err != nil || b.fs.Rename(b.path, path) != nil {
 		return nil, 0
@@ -68,21 +42,51 @@ func (v *Volume) BorrowRewriteBallast(path string) (file vfs.File, sizeBytes int
 		_ = b.fs.Rename(path, b.path) // Otherwise the creation of path unlinks the file.
 		return nil, 0
 	}
-	return &mainStoreFile{File: file, fs: &mainStoreFS{FS: v.overlay, volume: v}, category: SurvivorCategory, borrowedBytes: sizeBytes}, sizeBytes
+	borrowed := &borrowedFile{&mainStoreFile{File: file, fs: &mainStoreFS{FS: v.overlay, volume: v}, category: SurvivorCategory}, newBallast(b.fs, path, b.logger)}
+	a.borrowedBallast.Store(&borrowed.ballast)
+	return borrowed, sizeBytes
+}
+
+// borrowedFile is a segment whose unwritten end is still a ballast.
+type borrowedFile struct {
+	*mainStoreFile
+	ballast ballast
+}
+
+func (f *borrowedFile) Write(data []byte) (int, error) {
+	endBytes, unlock := f.sizeBytes+int64(len(data)), f.ballast.lock()
+	f.ballast.keptBytes.Store(RoundUpToBlock(endBytes))
+	unlock()
+	isOverwrite := endBytes <= f.ballast.measureBytes()
+	writtenCount, err := f.mainStoreFile.Write(data)
+	if IsFull(err) && isOverwrite {
+		f.fs.volume.space.hasFailedOverwrite.Store(true)
+	}
+	return writtenCount, err
+}
+
+// endLoan precedes any other change of the segment at path. A concurrent release would extend it, or create it again.
+func (r *reserve) endLoan(path string) {
+	if b := r.borrowedBallast.Load(); b != nil && b.path == path {
+		defer b.lock()()
+		b.keptBytes.Store(unlimitedBytes)
+	}
 }
 
 // ReplaceRewriteBallast renames the obsolete segment at path to the ballast if that gains room, and reports whether it did.
 func (v *Volume) ReplaceRewriteBallast(path string) bool {
-	if v.GetSpaceLevel() == SpaceOK {
+	if v.space.endLoan(path); v.GetSpaceLevel() == SpaceOK {
 		return false
 	}
 	b, maxBytes := &v.space.rewriteBallast, RoundUpToBlock(getMaxRewriteBallastBytes(v.GetCapacityBytes()))
 	sizeBytes, err := GetUnsharedSize(b.fs, path)
-	b.token <- struct{}{}
+	unlock := b.lock()
 	isReplaced := err == nil && b.measureBytes() < min(sizeBytes, maxBytes) && b.fs.Rename(path, b.path) == nil
-	<-b.token
+	unlock()
 	if isReplaced {
-		b.shrinkFileAbove(sizeBytes, maxBytes)
+		if sizeBytes > maxBytes {
+			b.shrinkFile(sizeBytes - maxBytes)
+		}
 		v.space.restoreBallasts()
 	}
 	return isReplaced
@@ -90,6 +94,7 @@ func (v *Volume) ReplaceRewriteBallast(path string) bool {
 
 // ReleaseSegmentEnd frees the blocks after the first keptBytes of a file from BorrowRewriteBallast.
 func (v *Volume) ReleaseSegmentEnd(path string, keptBytes int64) error {
+	v.space.endLoan(path)
 	info, err := v.config.FS.Stat(path)
 	if err != nil || info.Size() <= RoundUpToBlock(keptBytes) {
 		return err

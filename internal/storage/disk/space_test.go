@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"bytes"
+	"errors"
 	"io"
 	"slices"
 	"syscall"
@@ -129,6 +131,40 @@ func TestRewriteBallastServesOnlyWhatFreesSpaceAndGrowsBack(t *testing.T) {
 	})
 }
 
+// The checkpoint that ends a rewrite needs space while the rewrite still holds the ballast.
+func TestWALUsesTheUnwrittenEndOfABorrowedBallast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const path = "/node/" + SegmentPrefix + "1.data"
+		f := newBallastFixture(t)
+		f.SetMainStoreBytes(8 * mebibyte)
+		advanceTime(2 * spacePollInterval)
+		wal, err := f.MainStoreFS().Create("/node/1.log", walCategory)
+		require.NoError(t, err)
+		defer wal.Close()
+		f.space.ballast.removeFile()
+		f.space.startBallast.shrinkFile(unlimitedBytes)
+		f.setFreeBytes(0)
+		advanceTime(spacePollInterval)
+		segment, borrowedBytes := f.BorrowRewriteBallast(path)
+		survivors := generateData(mebibyte/4 + 1)
+		_, err = segment.Write(slices.Clone(survivors))
+		require.NoError(t, errors.Join(err, segment.Close()))
+
+		f.StopWaitingForSpace()
+		var writtenBytes int64
+		for ; err == nil; writtenBytes += BlockBytes {
+			_, err = wal.Write(make([]byte, BlockBytes))
+		}
+		require.GreaterOrEqual(t, writtenBytes, borrowedBytes-int64(len(survivors)))
+		file, err := f.faults.Open(path)
+		require.NoError(t, err)
+		defer file.Close()
+		stored, err := io.ReadAll(file)
+		require.NoError(t, err)
+		require.True(t, bytes.HasPrefix(stored, survivors), "the release has cut off the copy")
+	})
+}
+
 // A restart with a lower cap keeps the larger file.
 func TestReserveIsLowBeforeAnOversizedStartBallastHasNoSpareBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -137,7 +173,7 @@ func TestReserveIsLowBeforeAnOversizedStartBallastHasNoSpareBytes(t *testing.T) 
 		b.growFile(4 * f.space.computeStartBallastBytes(f.space.getBallastBytes()))
 		f.FinishStart()
 		require.True(t, f.space.ballast.removeFile())
-		require.True(t, b.releaseSpareBytes(b.getReleasableBytes()*3/4))
+		require.True(t, b.shrinkFile(b.getReleasableBytes()*3/4))
 		f.setFreeBytes(0)
 		advanceTime(spacePollInterval)
 		require.Equal(t, SpaceReserveLow, f.GetSpaceLevel())
