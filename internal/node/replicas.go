@@ -94,17 +94,38 @@ func (n *Node) ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error) {
 }
 
 // ListReplicaRange is ListReplicas for the groups from firstID through lastID.
-func (n *Node) ListReplicaRange(ctx context.Context, firstID, lastID uint64) ([]*pb.ReplicaSummary, error) {
-	summaries, err := listPages(ctx, n.workers, func(set *replica.Set, listing *replica.Listing[*pb.ReplicaSummary]) bool {
-		return set.AddSummaryPage(listing, firstID, lastID)
+func (n *Node) ListReplicaRange(ctx context.Context, firstID, lastID uint64) (summaries []*pb.ReplicaSummary, err error) {
+	err = n.VisitReplicas(ctx, firstID, lastID, func(summary *pb.ReplicaSummary) (isKept bool) {
+		summaries = append(summaries, summary)
+		return true
 	})
+	return summaries, err
+}
+
+// VisitReplicas passes the result of ListReplicaRange to visit, outside the workers. A summary that visit
+// does not keep is overwritten, so that a periodic scan of many unchanged replicas leaves no garbage.
+func (n *Node) VisitReplicas(ctx context.Context, firstID, lastID uint64, visit func(*pb.ReplicaSummary) (isKept bool)) error {
 	damagedCounts := n.countDamageByGroup()
 	_ = n.saveDamagedGroups() // Reported damage must outlast a restart. It fails only if the node has stopped.
-	for _, summary := range summaries {
-		summary.DamagedFileCount = damagedCounts[summary.Group.GroupId] + damagedCounts[allGroupsID]
-		n.settings.displaced.rename(summary)
+	for _, w := range n.workers {
+		var listing replica.Listing[*pb.ReplicaSummary]
+		addPage := func(set *replica.Set, done func(bool, *api.Error)) {
+			done(set.AddSummaryPage(&listing, firstID, lastID), nil)
+		}
+		for isComplete := false; !isComplete; listing.Items = listing.Items[:0] {
+			var err error
+			if isComplete, err = callWorker(ctx, w, addPage); err != nil {
+				return err
+			}
+			for index, summary := range listing.Items {
+				summary.DamagedFileCount = damagedCounts[summary.Group.GroupId] + damagedCounts[allGroupsID]
+				if n.settings.displaced.rename(summary); visit(summary) {
+					listing.Items[index] = nil
+				}
+			}
+		}
 	}
-	return summaries, err
+	return nil
 }
 
 // GetReplica describes one local replica, except for its damaged files.

@@ -69,7 +69,7 @@ type Node interface {
 	CloneReplica(ctx context.Context, request *pb.CloneRequest, peers ...logmerge.Source) (*api.RecoverGroupResponse, error)
 	ReadCopy(ctx context.Context, request *pb.SourceRequest) (*pb.SourceResponse, error)
 	SetSuccessorFinder(find func(ctx context.Context, storeIDs []uint64) []logmerge.Source)
-	ListReplicas(ctx context.Context) ([]*pb.ReplicaSummary, error)
+	VisitReplicas(ctx context.Context, firstID, lastID uint64, visit func(*pb.ReplicaSummary) (isKept bool)) error
 	ListReplicaRange(ctx context.Context, firstID, lastID uint64) ([]*pb.ReplicaSummary, error)
 	GetReplica(ctx context.Context, groupID uint64) (*pb.ReplicaSummary, error)
 	CheckReplica(ctx context.Context, groupID, fromIndex, throughIndex uint64) (*pb.ReplicaCheck, error)

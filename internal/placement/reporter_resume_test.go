@@ -35,11 +35,11 @@ func (*pagedNode) FormerStoreIDs() []uint64                         { return nil
 func (*pagedNode) GetStatus() *api.NodeStatus                       { return &api.NodeStatus{} }
 func (*pagedNode) ListRevokedCertificates() security.RevocationList { return nil }
 
-func (*pagedNode) ListReplicas(context.Context) (replicas []*pb.ReplicaSummary, _ error) {
+func (*pagedNode) VisitReplicas(_ context.Context, _, _ uint64, visit func(*pb.ReplicaSummary) bool) error {
 	for groupID := range uint64(pagedReplicaCount) {
-		replicas = append(replicas, &pb.ReplicaSummary{Group: &pb.Descriptor{GroupId: groupID}})
+		visit(&pb.ReplicaSummary{Group: &pb.Descriptor{GroupId: groupID}})
 	}
-	return replicas, nil
+	return nil
 }
 
 // slowLeader lets every third request time out.
@@ -105,9 +105,10 @@ type slowListingNode struct {
 	isDone chan struct{}
 }
 
-func (n *slowListingNode) ListReplicas(context.Context) ([]*pb.ReplicaSummary, error) {
+func (n *slowListingNode) VisitReplicas(_ context.Context, _, _ uint64, visit func(*pb.ReplicaSummary) bool) error {
 	<-n.isDone
-	return nil, nil
+	visit(&pb.ReplicaSummary{Group: &pb.Descriptor{GroupId: 2}, ReplicaId: 1})
+	return nil
 }
 
 func TestSlowListingSendsABoundedNumberOfHeartbeats(t *testing.T) {
@@ -115,11 +116,22 @@ func TestSlowListingSendsABoundedNumberOfHeartbeats(t *testing.T) {
 		node, heartbeatCount := &slowListingNode{isDone: make(chan struct{})}, 0
 		time.AfterFunc(time.Minute, func() { close(node.isDone) })
 		r := &reporter{Service: &Service{node: node}}
-		_, err := r.listReplicas(t.Context(), 10, func() error {
+		err := r.scanReplicas(t.Context(), &api.NodeStatus{ReplicaCount: 10 * replicasPerHeartbeat}, func() error {
 			heartbeatCount++
 			return nil
 		})
 		require.NoError(t, err)
 		require.Equal(t, 10, heartbeatCount)
+	})
+}
+
+func TestChangesOfAScanOutlastAFailedHeartbeat(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &slowListingNode{isDone: make(chan struct{})}
+		time.AfterFunc(time.Minute, func() { close(node.isDone) })
+		r := &reporter{Service: &Service{node: node}}
+		err := r.scanReplicas(t.Context(), &api.NodeStatus{ReplicaCount: replicasPerHeartbeat}, func() error { return context.DeadlineExceeded })
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Len(t, r.unconfirmed, 1)
 	})
 }

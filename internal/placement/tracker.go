@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -62,15 +63,20 @@ func (t *replicaTracker) isScanDue(status *api.NodeStatus, now time.Time) bool {
 	return age >= idleScanInterval || (isBusy && age >= busyScanInterval)
 }
 
+// replicaSource is Node.VisitReplicas for all groups.
+type replicaSource func(visit func(*pb.ReplicaSummary) (isKept bool)) error
+
 // scan returns the replicas that changed since the last scan, or all of them if reportAll is set.
-func (t *replicaTracker) scan(status *api.NodeStatus, replicas []*pb.ReplicaSummary, reportAll bool, now time.Time) (changes []*metapb.ReplicaReport) {
+func (t *replicaTracker) scan(status *api.NodeStatus, visitReplicas replicaSource, reportAll bool, now time.Time) (changes []*metapb.ReplicaReport, _ error) {
 	if t.replicas == nil {
-		t.replicas = make(map[uint64]*trackedReplica, len(replicas))
+		t.replicas = make(map[uint64]*trackedReplica, status.ReplicaCount)
 	}
 	elapsedSeconds := max(now.Sub(t.scanTime), time.Millisecond).Seconds()
 	weight := 1 - math.Exp(-elapsedSeconds/loadTimeConstant.Seconds())
 	t.scanNumber, t.scanTime, t.scanStatus = t.scanNumber+1, now, status
-	for _, replica := range replicas {
+	visitedCount := 0
+	err := visitReplicas(func(replica *pb.ReplicaSummary) (isKept bool) {
+		visitedCount++
 		totalCostBytes := computeTotalCostBytes(replica)
 		tracked := t.replicas[replica.Group.GetGroupId()]
 		if tracked == nil {
@@ -90,18 +96,16 @@ func (t *replicaTracker) scan(status *api.NodeStatus, replicas []*pb.ReplicaSumm
 			tracked.recordRate = rateMeter{nextOffset: replica.NextOffset, hasReported: uint64(tracked.load) == 0}
 		}
 		tracked.totalCostBytes, tracked.scanNumber = totalCostBytes, t.scanNumber
-		if report := tracked.buildReport(replica, isLeader, reportAll); report != nil {
+		report := tracked.buildReport(replica, isLeader, reportAll)
+		if report != nil {
 			changes = append(changes, report)
 		}
+		return report != nil
+	})
+	if len(t.replicas) > visitedCount {
+		maps.DeleteFunc(t.replicas, func(_ uint64, tracked *trackedReplica) bool { return tracked.scanNumber != t.scanNumber })
 	}
-	if len(t.replicas) > len(replicas) {
-		for groupID, tracked := range t.replicas {
-			if tracked.scanNumber != t.scanNumber {
-				delete(t.replicas, groupID)
-			}
-		}
-	}
-	return changes
+	return changes, err
 }
 
 // buildReport returns nil if the replica has not changed enough and force is not set.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ func TestTrackerReportsOnlyChanges(t *testing.T) {
 	var load uint64
 	scan := func(reportAll bool) (groupIDs []uint64) {
 		now = now.Add(busyScanInterval)
-		for _, report := range tracker.scan(status, []*pb.ReplicaSummary{led, followed}, reportAll, now) {
+		for _, report := range scanSummaries(t, &tracker, status, reportAll, now, led, followed) {
 			groupIDs, load = append(groupIDs, report.Replica.Group.GroupId), report.Load
 		}
 		return groupIDs
@@ -59,7 +60,7 @@ func TestTrackerMeasuresTheRecordRateOnlyWhileLeading(t *testing.T) {
 	scanAfter := func(recordCount uint64) []*metapb.ReplicaReport {
 		now = now.Add(5 * time.Second)
 		replica.NextOffset += recordCount
-		return tracker.scan(status, []*pb.ReplicaSummary{replica}, false, now)
+		return scanSummaries(t, &tracker, status, false, now, replica)
 	}
 	scanAfter(0)
 	replica.Group = &pb.Descriptor{GroupId: 2, Index: 9}
@@ -70,4 +71,16 @@ func TestTrackerMeasuresTheRecordRateOnlyWhileLeading(t *testing.T) {
 	require.Nil(t, report.RecordRate)
 	require.EqualValues(t, 1000, scanAfter(5000)[0].GetRecordRate())
 	require.InDelta(t, 2500, scanAfter(15000)[0].GetRecordRate(), 100)
+}
+
+// scanSummaries also requires the tracker to keep exactly the summaries that it reports.
+func scanSummaries(t *testing.T, tracker *replicaTracker, status *api.NodeStatus, reportAll bool, now time.Time, summaries ...*pb.ReplicaSummary) []*metapb.ReplicaReport {
+	var kept []*pb.ReplicaSummary
+	reports, err := tracker.scan(status, func(visit func(*pb.ReplicaSummary) bool) error {
+		kept = slices.DeleteFunc(summaries, func(summary *pb.ReplicaSummary) bool { return !visit(summary) })
+		return nil
+	}, reportAll, now)
+	require.NoError(t, err)
+	require.True(t, slices.EqualFunc(kept, reports, func(summary *pb.ReplicaSummary, report *metapb.ReplicaReport) bool { return summary == report.Replica }))
+	return reports
 }

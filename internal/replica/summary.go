@@ -86,10 +86,15 @@ func (s *Set) TransferLeadershipPage(listing *Listing[uint64]) (isComplete bool)
 
 // AddSummaryPage lists the replicas of the groups from firstID through lastID.
 // The summaries share their descriptors with the replicas, so they must not be modified.
+// It overwrites those in the spare capacity of listing.Items.
 func (s *Set) AddSummaryPage(listing *Listing[*pb.ReplicaSummary], firstID, lastID uint64) (isComplete bool) {
 	return listing.addPage(s, func(r *replica) (*pb.ReplicaSummary, bool) {
 		if groupID := r.log.GroupID(); groupID < firstID || groupID > lastID {
 			return nil, false
+		}
+		if spare := listing.Items[len(listing.Items):cap(listing.Items)]; len(spare) > 0 && spare[0] != nil {
+			*spare[0] = pb.ReplicaSummary{}
+			return r.summarize(spare[0]), true
 		}
 		return r.summarize(&pb.ReplicaSummary{}), true
 	})
