@@ -167,3 +167,4 @@ time. The [manual](../README.md#documentation) describes the present.
 - [Ports and process lifetime of local clusters](design/local-clusters.md)
 - [Tests by subject, under one limit on parallelism](design/tests-by-subject.md)
 - [Review: one append and one import, guided by the architecture page](design/architecture-review.md)
+- [Package layout, and the size of the source](design/package-layout.md)
