@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
@@ -57,4 +59,24 @@ func TestRestoreBringsBackJobSettingsAndPlacement(t *testing.T) {
 		f.restoreGroups(RestoreOptions{})
 		require.NotContains(t, f.describeJobs(), "limited")
 	}
+}
+
+func TestBackupThatMayNotListJobsKeepsTheirSettingsAndSavesTheOthers(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startClient(t, client.Config{}))
+	addresses := f.createGroup("g").GetRoute().Replicas
+	f.setJob(&api.SetJobRequest{JobId: "paused", State: api.JobState_JOB_STATE_PAUSED.Enum()})
+	f.saveGroups()
+	refuseJobs := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if method == api.Cluster_ListJobs_FullMethodName {
+			return api.Refusedf(api.Code_CODE_PERMISSION_DENIED, "the caller has only a prefix")
+		}
+		return invoke(ctx, method, request, response, connection, options...)
+	}
+	f.client = startClient(t, client.Config{Addresses: addresses, DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(refuseJobs)}})
+	require.Empty(t, f.saveGroups().Warnings)
+	generation, err := f.readGeneration(2)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, generation.Settings.Generation)
+	require.Len(t, generation.Settings.Jobs, 1)
 }
