@@ -152,6 +152,24 @@ func TestJoiningStoresTakeTheirShare(t *testing.T) {
 	}
 }
 
+func TestReplicasOfADeadStoreGoToManyReceivers(t *testing.T) {
+	f := newFixture(300, 3)
+	f.addGroups(20000)
+	deadID, receivedCounts := f.candidates[0].ID, map[uint64]int{}
+	f.candidates[0].State = Dead
+	f.SetCandidates(f.candidates)
+	for groupID := range uint64(len(f.targets)) {
+		if former := f.targets[groupID]; slices.Contains(former, deadID) {
+			target := f.Replace(former, deadID, 0)
+			receivedCounts[target[slices.IndexFunc(target, func(storeID uint64) bool { return !slices.Contains(former, storeID) })]]++
+			f.Move(groupID, target)
+		}
+	}
+	for _, count := range receivedCounts {
+		require.LessOrEqual(t, count, f.copyCount/8)
+	}
+}
+
 func TestReplacingStoresKeepsPeersBounded(t *testing.T) {
 	f := newFixture(90, 3)
 	f.addGroups(6000)

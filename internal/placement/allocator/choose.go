@@ -186,14 +186,14 @@ func (q search) getCost(members []*store) (total cost) {
 }
 
 // complete answers the search. It reuses a copyset unless that would overload the
-// added stores, so the groups of one copyset tend to move together.
+// added stores. So a dead store's replicas go to as many receivers as the copyset limits allow.
 func (a *Allocator) complete(query search) []*store {
 	fresh := a.extend(query)
 	existing := query.findCopyset(query.getCost(fresh))
 	if existing == nil {
 		return fresh
 	}
-	slack := max(8, a.getMeanReplicaCount()/2) * (query.size - len(query.kept))
+	slack := max(8, a.getMeanReplicaCount()/32) * (query.size - len(query.kept))
 	if fresh != nil && a.isWithinLimits(fresh) && sumReplicas(existing) > sumReplicas(fresh)+slack {
 		return fresh
 	}

@@ -88,27 +88,37 @@ func TestBlockedCopyOfALargeGroupDelaysNoOtherGroup(t *testing.T) {
 	t.Parallel()
 	for _, isDamaged := range []bool{false, true} {
 		s := newDiskSimulation(t, 62, 62, 62)
-		groupIDs := s.createGroups(2)
-		large, small := s.groups[groupIDs[0]], s.groups[groupIDs[1]]
-		s.growGroup(groupIDs[0], 2*maxCopyBytes)
-		s.growGroup(groupIDs[1], 1<<20)
+		const largeCount = maxCopyBytes / maxBytesInFlightPerCopy
+		groupIDs := s.createGroups(largeCount + 1)
+		small := s.groups[groupIDs[largeCount]]
+		for _, groupID := range groupIDs[:largeCount] {
+			s.growGroup(groupID, 2*maxCopyBytes)
+			s.groups[groupID].isCopyStuck = true
+		}
+		s.growGroup(groupIDs[largeCount], 1<<20)
 		added := s.addNode()
-		added.status.Zone, added.capacityBytes, large.isCopyStuck = "", 62<<30, true
+		added.status.Zone, added.capacityBytes = "", 62<<30
+		for _, groupID := range groupIDs {
+			s.controller.pinGroup(s.controller.groups[groupID])
+		}
 		s.run(15 * time.Second)
-		for _, group := range []*simulatedGroup{large, small} {
+		for _, groupID := range groupIDs {
+			group := s.groups[groupID]
 			_, err := s.controller.MoveReplica(&api.MoveReplicaRequest{
 				Group: group.config.Name, FromAddress: s.nodesByID[listFollowers(group)[0]].status.Address, ToAddress: added.status.Address,
 			})
 			require.NoError(t, err)
-			s.run(5 * time.Second)
+			s.run(2 * time.Second)
 		}
-		require.NotContains(t, added.replicas, groupIDs[1])
-		if isDamaged {
-			for _, storeID := range catalog.ListVoters(large.config) {
-				s.editSummary(large, storeID, func(summary *pb.ReplicaSummary) { summary.DamagedFileCount = 1 })
+		require.NotContains(t, added.replicas, groupIDs[largeCount])
+		for _, groupID := range groupIDs[:largeCount] {
+			if large := s.groups[groupID]; isDamaged {
+				for _, storeID := range catalog.ListVoters(large.config) {
+					s.editSummary(large, storeID, func(summary *pb.ReplicaSummary) { summary.DamagedFileCount = 1 })
+				}
+			} else {
+				s.setProblem(large, pb.Problem_PROBLEM_UNREACHABLE, added.status.StoreId)
 			}
-		} else {
-			s.setProblem(large, pb.Problem_PROBLEM_UNREACHABLE, added.status.StoreId)
 		}
 		s.run(time.Minute)
 		require.True(t, catalog.IsVoter(small.config, added.status.StoreId), "isDamaged=%t", isDamaged)

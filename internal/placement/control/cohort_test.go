@@ -204,7 +204,7 @@ func TestGroupIsCreatedWhileTheFirstReportsAreIncomplete(t *testing.T) {
 func TestRebuildAndLivenessProceedWhileSweepsArePostponed(t *testing.T) {
 	t.Parallel()
 	s := newSimulation(t, 1, 4)
-	s.createGroups(3000)
+	s.createGroups(9000)
 	s.run(settleTime)
 	s.setUp(s.nodes[3], false)
 	replicaCount, successor := len(s.nodes[3].replicas), s.startStore(3)

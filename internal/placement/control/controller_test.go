@@ -160,6 +160,28 @@ func TestCopiesAreLimitedByBytes(t *testing.T) {
 	s.requireConverged()
 }
 
+func TestLargeGroupsAreCopiedTogetherAndNotReadAgain(t *testing.T) {
+	s := newSimulation(t, 1, 3)
+	for _, groupID := range s.createGroups(10) {
+		s.groups[groupID].sizeBytes, s.groups[groupID].isCopyStuck = 2*maxCopyBytes, true
+		s.replicate(s.groups[groupID])
+	}
+	s.run(time.Second)
+	s.setUp(s.nodes[2], false)
+	successor := s.startStore(2)
+	s.run(10 * time.Second)
+	learnerCount := 0
+	for _, group := range s.groups {
+		if group.isCopyStuck = false; group.config.FindStore(successor.status.StoreId).GetLearner() {
+			learnerCount++
+		}
+	}
+	require.Equal(t, maxCopyBytes/maxBytesInFlightPerCopy, learnerCount)
+	s.run(time.Minute)
+	s.requireConverged()
+	require.Zero(t, s.actionCounts[metapb.Action_KIND_CHECK])
+}
+
 func TestRestartedStoreRegainsLeadersGradually(t *testing.T) {
 	s := newSimulation(t, 1, 3)
 	s.createGroups(900)

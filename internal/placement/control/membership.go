@@ -12,10 +12,13 @@ import (
 )
 
 const (
-	// One store catches up at most this many learners and log bytes at a time.
-	// A single larger log is copied alone.
-	maxCopyCount = 512
-	maxCopyBytes = 512 << 20
+	// One store catches up at most this many learners and bytes in flight at a time. A replica
+	// fetches only a few payloads at once, so a larger log has maxBytesInFlightPerCopy.
+	maxCopyCount            = 2048
+	maxCopyBytes            = 512 << 20
+	maxBytesInFlightPerCopy = maxCopyBytes / 4
+	// maxCopyStartCount is the number of waiting groups that one store starts in each RetryInterval.
+	maxCopyStartCount = 512
 	// copyTargetTimeout is how long a move waits for a silent store that has no voter yet.
 	copyTargetTimeout = 30 * time.Second
 	// blockingVoterTimeout replaces deadAfter for a voter without which no majority can store a payload.
@@ -191,8 +194,9 @@ func (c *Controller) planStep(g *group) *metapb.Action {
 		return c.planHandover(g)
 	} else if surplusID != 0 {
 		isVoter := catalog.IsVoter(g.config, surplusID)
-		// After a second demotion, any learner may be a former voter.
-		if (!isVoter && g.config.DemotedStoreId == 0) || c.advanceRemovalCheck(g, surplusID) {
+		// After a second demotion, any learner may be a former voter. One that is unreachable can repair nothing,
+		// and each of its records has two copies that were just verified: that of its replacement, and their source.
+		if (!isVoter && (g.config.DemotedStoreId == 0 || !c.isLive(surplusID))) || c.advanceRemovalCheck(g, surplusID) {
 			return buildChange(pb.MembershipChange_KIND_REMOVE, surplusID)
 		} else if isVoter && !g.removalCheck.isBlockedByDamage() {
 			return nil
@@ -285,13 +289,14 @@ func (c *Controller) planHandover(g *group) *metapb.Action {
 // reserveCopy takes a share of the store's copy budget until the learner is promoted.
 func (g *group) reserveCopy(s *store) bool {
 	g.releaseCopy()
-	isFull := s.copyCount >= maxCopyCount || (s.copyBytes > 0 && g.sizeBytes > 0 && s.copyBytes+g.sizeBytes > maxCopyBytes)
-	if isFull || s.record.State == api.NodeState_NODE_STATE_LOST {
+	bytesInFlight := min(g.sizeBytes, maxBytesInFlightPerCopy)
+	if s.copyCount >= maxCopyCount || s.copyBytesInFlight+bytesInFlight > maxCopyBytes || s.record.State == api.NodeState_NODE_STATE_LOST {
 		return false
 	}
 	g.copyTarget, g.copyBytes = s, g.sizeBytes
 	s.copyCount++
 	s.copyBytes += g.copyBytes
+	s.copyBytesInFlight += bytesInFlight
 	return true
 }
 
@@ -299,6 +304,7 @@ func (g *group) releaseCopy() {
 	if s := g.copyTarget; s != nil {
 		s.copyCount--
 		s.copyBytes -= g.copyBytes
+		s.copyBytesInFlight -= min(g.copyBytes, maxBytesInFlightPerCopy)
 		if catalog.IsVoter(g.config, s.record.Id) {
 			s.unreportedBytes += g.copyBytes
 		}

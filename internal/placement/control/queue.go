@@ -39,7 +39,7 @@ func (q *reconcileQueue) takeReady(now time.Time, stores map[uint64]*store) (rea
 		}
 		q.delayed = nil
 		for _, s := range stores {
-			count := min(len(s.copyQueue), maxCopyCount-s.copyCount)
+			count := min(len(s.copyQueue), maxCopyCount-s.copyCount, maxCopyStartCount)
 			for _, g := range s.copyQueue[:count] {
 				g.awaitsCopy = false
 				q.enqueue(g)

@@ -40,8 +40,8 @@ type store struct {
 	nextRemoval time.Time
 
 	// The learners that are catching up on this store, and their logs' size.
-	copyCount int
-	copyBytes uint64
+	copyCount                    int
+	copyBytes, copyBytesInFlight uint64
 	// copyQueue holds the groups that wait for a share of the copy budget. It may be outdated.
 	copyQueue []*group
 	// unreportedBytes is the size of the copies that have finished since the last report.
