@@ -29,6 +29,7 @@ func (m *degradationMonitor) startTasks(n *Node) {
 			m.checkNode(n)
 		}
 	})
+	n.background.Go(func() { m.MeasurePauses(n.ctx) })
 	n.runPeriodically("measurement of the leader load", degradation.LoadInterval, func() error {
 		costBytes := n.workers.sumReplicas(n.ctx).LeaderCostBytes
 		m.RecordLeaderCost(time.Now(), costBytes)
@@ -50,17 +51,21 @@ func (m *degradationMonitor) checkNode(n *Node) {
 	}
 	switch level := n.files.GetSpaceLevel(); {
 	case level >= disk.SpaceImportsRefused:
-		local.PayloadFailure = degradation.CauseFull.FormatReason("no disk space for payloads (%s)", level)
+		local.Failure = degradation.CauseFull.FormatReason("no disk space for payloads (%s)", level)
 	case n.isStalled.Load():
-		local.PayloadFailure = degradation.CauseDisk.FormatReason("a commit has taken more than %v", stallThreshold)
+		local.Failure = degradation.CauseDisk.FormatReason("a commit has taken more than %v", stallThreshold)
 	case n.payloadsFail.Load():
-		local.PayloadFailure = degradation.CauseWrites.FormatReason("writes of side files fail or stall")
+		local.Failure = degradation.CauseWrites.FormatReason("writes of side files fail or stall")
 	case n.files.IsOverQuota():
-		local.PayloadFailure = degradation.CauseWrites.FormatReason("side files get no space although the disk has free space")
+		local.Failure = degradation.CauseWrites.FormatReason("side files get no space although the disk has free space")
 	case n.entryRepairer.hasReadBackFailure():
-		local.PayloadFailure = degradation.CauseWrites.FormatReason("repaired entries cannot be read back")
+		local.Failure = degradation.CauseWrites.FormatReason("repaired entries cannot be read back")
 	case isReadStalled(n.files):
-		local.PayloadFailure = degradation.CauseDisk.FormatReason("a read has taken more than %v", progressTimeout)
+		local.Failure = degradation.CauseDisk.FormatReason("a read has taken more than %v", progressTimeout)
+	case n.transfer.CannotForward():
+		local.Failure = degradation.CauseLink.FormatReason("payloads do not reach the followers, although pings do")
+	case n.config.IsLogStalled != nil && n.config.IsLogStalled():
+		local.Failure = degradation.CauseWrites.FormatReason("the reader of the node's log is stalled, so audited requests are refused")
 	}
 	wasDegraded := m.GetStatus().IsDegraded()
 	switch status := m.UpdateStatus(time.Now(), local); {

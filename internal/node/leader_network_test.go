@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func TestLeaderThatCannotForwardPayloadsHandsOver(t *testing.T) {
@@ -25,10 +23,11 @@ func TestLeaderThatCannotForwardPayloadsHandsOver(t *testing.T) {
 			g.appendRecords([]byte("inline"))
 			violation = g.tryUpload(g.getLeader())
 		}
+		require.NoError(t, violation)
+		require.Contains(t, impaired.Load().GetStatus().DegradedReason, "payloads do not reach the followers")
 		impaired.Store(nil)
 		require.NoError(t, g.tryUpload(g.getLeader()))
 		time.Sleep(sweepTime)
-		knownbug.ExpectFailure(t, "A leader that cannot forward payloads keeps its leadership", violation)
 	}, func(n *testNode) {
 		dial := n.options.Dial
 		n.options.Dial = func(ctx context.Context, address string) (net.Conn, error) {

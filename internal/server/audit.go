@@ -32,13 +32,16 @@ func isDestructive(request any) bool {
 }
 
 // auditStart logs an authorized destructive request before it can take effect, because the node may crash before the result.
-// The log's reader can block that line, so the returned context has the request's arrival.
-func (s *server) auditStart(ctx context.Context, method string, request any) context.Context {
-	if isDestructive(request) && getSession(ctx).origin == nil {
-		ctx = rpc.WithArrival(ctx)
-		s.writeAuditLine(getSession(ctx), method, request, "started")
+// The log's reader can delay that line, so the returned context has the request's arrival. Without the line, the request is refused.
+func (s *server) auditStart(ctx context.Context, method string, request any) (context.Context, error) {
+	if !isDestructive(request) || getSession(ctx).origin != nil {
+		return ctx, nil
 	}
-	return ctx
+	ctx = rpc.WithArrival(ctx)
+	if err := s.log.writeRecord(buildAuditRecord(getSession(ctx), method, request, "started"), requestTimeout/2); err != nil {
+		return ctx, api.Refusedf(api.Code_CODE_UNAVAILABLE, "node %s cannot write the audit line: %v", s.config.Advertise, err)
+	}
+	return ctx, nil
 }
 
 // auditRequest logs a destructive request with its caller and result, denied ones included.
@@ -59,11 +62,11 @@ func (s *server) auditRequest(ctx context.Context, method string, request any, e
 	if failure != nil {
 		result = failure.Code.Label() + " (" + failure.Outcome.Label() + ")"
 	}
-	s.writeAuditLine(caller, method, request, result)
+	_ = s.log.writeRecord(buildAuditRecord(caller, method, request, result), logTimeout) // The request has taken effect.
 }
 
-// writeAuditLine calls the handler directly, so that no log level omits the line.
-func (s *server) writeAuditLine(caller *session, method string, request any, result string) {
+// buildAuditRecord returns a record for the handler, which no log level then omits.
+func buildAuditRecord(caller *session, method string, request any, result string) slog.Record {
 	var forwarder slog.Attr // The zero value is not logged.
 	if caller.origin != nil {
 		forwarder = slog.String("forwarded_by", caller.RemoteAddr().String())
@@ -72,7 +75,7 @@ func (s *server) writeAuditLine(caller *session, method string, request any, res
 	record.AddAttrs(slog.String("operation", path.Base(method)),
 		slog.String("caller", caller.identity.Name), slog.String("serial", caller.identity.Serial), slog.String("remote_address", caller.getCallerAddress()),
 		slog.String("issuer", caller.identity.Issuer), slog.Any("request", describeMessage(request.(proto.Message).ProtoReflect())), slog.String("result", result), forwarder)
-	_ = s.config.Logger.Handler().Handle(context.Background(), record) // A failure cannot be logged.
+	return record
 }
 
 // describeMessage returns the fields that are set, each cut to a bounded length.

@@ -1,43 +1,69 @@
 package server
 
 import (
-	"fmt"
+	"bytes"
 	"log/slog"
+	"net/http"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
-// API-3. The request goes to the leader, as those of the Go client do. A refusal would let that client use another node.
-func TestTruncationIsAnsweredBesideAStalledLog(t *testing.T) {
+// API-3. The request goes to the leader, as those of the Go client do.
+func TestLeaderWithAStalledLogRefusesATruncationAndHandsOver(t *testing.T) {
 	slow.SkipIfShort(t)
 	t.Parallel()
-	const answerTimeout = requestTimeout + 2*time.Second
 	log := stalledLog{make(chan struct{}), make(chan struct{})}
+	defer close(log.resumed)
 	c := startCluster(t, Config{Logger: slog.New(unlockedHandler{slog.DiscardHandler, log})})
 	leader, _ := c.createGroup(c.addresses[0], "g")
-	client, isAnswered := api.NewLogClient(c.dial(leader)), make(chan struct{})
-	go func() {
-		defer close(isAnswered)
-		_, _ = client.Execute(t.Context(), &api.CommandRequest{Group: "g", Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{}}}) // Any answer suffices.
-	}()
-	select {
-	case <-log.stalled:
-	case <-isAnswered:
-		require.Fail(t, "the truncation has no audit line")
-	}
-	var violation error
-	select {
-	case <-isAnswered:
-	case <-time.After(answerTimeout):
-		violation = fmt.Errorf("the truncation has no answer after %v", answerTimeout)
-	}
-	close(log.resumed)
-	<-isAnswered
-	knownbug.ExpectFailure(t, "A stalled reader of a node's log blocks truncations of the groups that it leads", violation)
+	c.appendRecord(leader, "g", []byte("x"))
+	conn := c.dial(leader)
+	_, err := api.NewLogClient(conn).Execute(t.Context(), &api.CommandRequest{Group: "g", Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{BeforeOffset: 1}}})
+	require.ErrorContains(t, err, "cannot write the audit line")
+	require.Equal(t, api.Outcome_OUTCOME_REFUSED, api.AsError(err).Outcome)
+	waitUntil(t, func(check *assert.CollectT) {
+		node, err := api.NewClusterClient(conn).GetNodeStatus(t.Context(), &api.GetNodeStatusRequest{})
+		require.NoError(check, err)
+		require.Contains(check, node.DegradedReason, "log is stalled")
+		require.Zero(check, node.LeaderCount)
+	})
+	require.EqualValues(t, 0, c.send("GET", leader, "/v1/groups/g", nil).requireJSON(http.StatusOK)["first_offset"])
 }
+
+func TestStalledLogDelaysOneLineAndCountsTheDroppedOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output bytes.Buffer
+		turn := make(chan struct{}, 1)
+		write := logWriter(func(line []byte) (int, error) {
+			<-turn
+			defer func() { turn <- struct{}{} }()
+			return output.Write(line)
+		})
+		guard := logGuard{unlockedHandler{slog.NewTextHandler(write, nil), write}, &logBacklog{}}
+		startTime := time.Now()
+		for range maxPendingLineCount + 7 {
+			slog.New(guard).Info("line")
+		}
+		require.Equal(t, logTimeout, time.Since(startTime))
+		time.Sleep(logStallDuration)
+		require.True(t, guard.isStalled())
+		turn <- struct{}{}
+		synctest.Wait()
+		require.False(t, guard.isStalled())
+		slog.New(guard).Info("line")
+		require.Equal(t, maxPendingLineCount+1, strings.Count(output.String(), "msg=line"))
+		require.Contains(t, output.String(), "lines=7")
+	})
+}
+
+type logWriter func([]byte) (int, error)
+
+func (f logWriter) Write(data []byte) (int, error) { return f(data) }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -18,10 +19,10 @@ import (
 
 func TestAuditLinesIgnoreTheLogLevel(t *testing.T) {
 	var output strings.Builder
-	s := &server{}
-	s.config.Logger = slog.New(slog.NewTextHandler(&output, &slog.HandlerOptions{Level: slog.LevelError}))
+	log := logGuard{slog.NewTextHandler(&output, &slog.HandlerOptions{Level: slog.LevelError}), &logBacklog{}}
 	connection, _ := net.Pipe()
-	s.writeAuditLine(&session{Conn: connection, identity: &security.Identity{Name: "admin"}}, api.Cluster_DeleteGroup_FullMethodName, &api.DeleteGroupRequest{Group: "g"}, "ok")
+	record := buildAuditRecord(&session{Conn: connection, identity: &security.Identity{Name: "admin"}}, api.Cluster_DeleteGroup_FullMethodName, &api.DeleteGroupRequest{Group: "g"}, "ok")
+	require.NoError(t, log.writeRecord(record, time.Minute))
 	require.Contains(t, output.String(), "msg=audit operation=DeleteGroup caller=admin")
 }
 

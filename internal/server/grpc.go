@@ -77,7 +77,7 @@ func (s *server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	var response any
 	err := authorizeRPC(getSession(ctx), info.FullMethod, request)
 	if err == nil {
-		ctx = s.auditStart(ctx, info.FullMethod, request)
+		ctx, err = s.auditStart(ctx, info.FullMethod, request)
 	}
 	if call := getGRPCCall(ctx); err == nil && call.router != nil && info.FullMethod != api.Log_LinkRecord_FullMethodName {
 		response, err = call.routeUnary(request.(groupRequest), handler)

@@ -74,10 +74,12 @@ func (c *call) authorize(method string, request any) error {
 	if sizeBytes := c.request.ContentLength; c.request.Method != http.MethodGet && method != api.Log_Append_FullMethodName && (sizeBytes < 0 || sizeBytes > int64(len("{}"))) {
 		c.recordParseError("the request must have no body: its parameters go in the query string")
 	}
-	if c.parseError == nil && isDestructive(request) {
-		c.request = c.request.WithContext(c.server.auditStart(c.request.Context(), method, request))
+	if c.parseError != nil || !isDestructive(request) {
+		return c.parseError
 	}
-	return c.parseError
+	ctx, err := c.server.auditStart(c.request.Context(), method, request)
+	c.request = c.request.WithContext(ctx)
+	return err
 }
 
 func (c *call) newContext() (context.Context, context.CancelFunc) {

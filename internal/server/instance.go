@@ -55,6 +55,7 @@ func (s *server) openInstance() (*instance, error) {
 		MaxRecordBytes: config.MaxRecordBytes,
 		Memory:         s.budget,
 		Logger:         config.Logger,
+		IsLogStalled:   s.log.isStalled,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %s: %w", config.Directory, err)

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"log/slog"
 	"net/http"
 	"os"
 	"sync"
@@ -55,6 +56,8 @@ type server struct {
 	dialer      dial.Dialer
 	tlsGuard    security.ConnectionGuard
 	clock       clock.Wall
+	// log is the handler of config.Logger.
+	log logGuard
 	// faultControls is nil without Config.FaultLayer.
 	faultControls http.Handler
 	limits        *limits
@@ -100,7 +103,7 @@ func Run(ctx context.Context, config Config) error {
 	// Serve fails only with ErrServerClosed, because the listener is in memory.
 	tasks.Go(func() { _ = s.httpServer.Serve(s.httpListener) })
 	if !config.sharesProcess {
-		tasks.Go(func() { memory.TuneCollector(background, s.budget, s.countReplicas, config.Logger) })
+		tasks.Go(func() { memory.TuneCollector(background, s.budget, s.countReplicas, s.config.Logger) })
 	}
 	tasks.Go(func() { s.clientMemory.evictStalledCalls(background) })
 	if s.credentials != nil {
@@ -153,8 +156,10 @@ func newServer(config Config) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	log := logGuard{config.Logger.Handler(), &logBacklog{}}
+	config.Logger = slog.New(log)
 	s := &server{
-		config: config, budget: budget, fs: vfs.Default, httpListener: newConnListener(),
+		config: config, log: log, budget: budget, fs: vfs.Default, httpListener: newConnListener(),
 		clientMemory: newClientMemory(config.Advertise, budget),
 		pending:      pendingConnections{capacity: min(descriptors.PendingCount, maxPendingCount)},
 		payloads:     payloadEndpoint{seed: maphash.MakeSeed()},

@@ -246,3 +246,24 @@ recurrence within 10 minutes makes that wait four times longer, up to 32 minutes
 `sidelog bench --groups 20000 --small-rate 150000 --duration 30m` on ca43623, one run, with a test suite on the same disk for the first 9 minutes.
 No node was marked, no leadership moved, no request failed, and `verify` found no error. Goodput was 394 MiB/s (212 to 499 per 2 minutes) at a p99
 of 33 ms, and the largest RSS 2,090 MiB. Leaders omitted a slow follower from uploads at least 10 times.
+
+## Nodes that are throttled alike
+
+Each process ran for 30 of every 100 ms, by signals. Two nodes whose periods are in phase see no delay between them, and 70 to 100 ms at a third, so they agree that it is the outlier.
+The rule "a sick observer finds all peers slow" does not hold for a periodic fault.
+
+| Option | Verdict |
+|---|---|
+| Jitter the pings | A throttled observer sends only while it runs, so the phases still decide. |
+| The lateness of the detector's own timer | Its period of 200 ms is a multiple of a cgroup's, so it has one phase too. |
+| A permanent timer of 10 ms | It would wake every idle node 100 times a second. |
+| **Chosen:** that timer for 200 ms after each delayed ping | Twice the observer's median pause joins its reference. |
+
+Four sets of phases for 10 s each, one run: before, 1 of 3 and 2 of 5 nodes were marked, and now none. A single node that ran for 15 of 100 ms was still marked.
+
+## Two faults that no ping shows
+
+- **A leader that cannot forward payloads.** The evidence is a series of uploads, over 3 s and without a success, each of which lost two voters that the failure detector calls healthy.
+  One voter may be at fault itself. The node's upload handler could not count them, because a client's broken stream has the same error code.
+- **A stalled reader of the log** blocked every goroutine that logs. An asynchronous log would lose the last lines of a crash, and the audit line must precede its request.
+  So a line is still awaited, but only for 0.5 s, and not at all while another is overdue. An audited request is refused after 4 s.

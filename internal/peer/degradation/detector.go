@@ -49,8 +49,8 @@ type LocalState struct {
 	// BulkRate is the bytes per second in the link's busier direction.
 	BulkRate        uint64
 	IsLinkSaturated bool
-	// PayloadFailure is the Status.Reason for which the node cannot store payloads, or "".
-	PayloadFailure string
+	// Failure is the Status.Reason for which the node cannot serve some requests, or "".
+	Failure string
 	// IsCatchingUp keeps a degraded node degraded.
 	IsCatchingUp bool
 	// DiskLimitedTime is the total time in which the disk scheduler has held bulk traffic back.
@@ -78,6 +78,8 @@ type peerState struct {
 type Detector struct {
 	status    atomic.Pointer[Status]
 	updateDue chan struct{}
+	// pauseDue signals a delayed ping, whose cause may be a pause of this process.
+	pauseDue chan struct{}
 
 	mutex       sync.Mutex
 	peers       map[uint64]*peerState
@@ -90,6 +92,7 @@ type Detector struct {
 	link                                         linkRate
 	disk                                         diskSaturation
 	counts                                       peerCounts
+	pauses                                       ownPauses
 	uploadStreak                                 slowUploadStreak
 	hasPeerEvidence, hasSymptom, isDiskSaturated bool
 	state                                        state
@@ -99,7 +102,7 @@ type Detector struct {
 
 // NewDetector returns the detector of a healthy node.
 func NewDetector() *Detector {
-	return &Detector{updateDue: make(chan struct{}, 1), peers: map[uint64]*peerState{}}
+	return &Detector{updateDue: make(chan struct{}, 1), pauseDue: make(chan struct{}, 1), peers: map[uint64]*peerState{}}
 }
 
 // UpdateDue signals that UpdateStatus should be called early. A process that stalls may not run at the next Interval.
@@ -127,7 +130,9 @@ func (d *Detector) RecordPingReply(now time.Time, reply PingReply) {
 	d.uploadStreak.recordReply(now, peer.lastReply.Report, reply)
 	peer.lastReply, peer.replyTime = reply, now
 	if delay := peer.baseline.addSample(now, reply.RoundTrip); peer.roundTrips.admitSample(now.Add(-reply.RoundTrip)) {
-		peer.roundTrips.addSample(now, delay)
+		if peer.roundTrips.addSample(now, delay); delay.Microseconds() >= sustainedMarginMicros {
+			wakeup.Notify(d.pauseDue)
+		}
 	}
 	if comparison := reply.Report.GetComparison(); !d.hasPeerEvidence && describeObservation(comparison.GetReceiver(), comparison.GetReference()) != "" {
 		wakeup.Notify(d.updateDue)
@@ -178,7 +183,7 @@ func (d *Detector) UpdateStatus(now time.Time, local LocalState) Status {
 			peers = append(peers, peer)
 		}
 	}
-	comparePeers(now, peers)
+	comparePeers(now, peers, d.pauses.getReferenceMicros(now))
 	d.sampleCommits(now, local)
 	d.updateState(now, peers, local)
 	status := d.state.buildStatus(now)
@@ -200,7 +205,8 @@ func (d *Detector) sampleCommits(now time.Time, local LocalState) {
 	d.commitSummary = d.commits.buildSummary(now)
 }
 
-func comparePeers(now time.Time, peers []*peerState) {
+// comparePeers takes the lowest reference for their delay.
+func comparePeers(now time.Time, peers []*peerState, minReferenceMicros uint32) {
 	if len(peers) < minPeerCount {
 		return
 	}
@@ -226,6 +232,7 @@ func comparePeers(now time.Time, peers []*peerState) {
 			OutageCount:     selectReference(others, (*pb.PeerObservation).GetOutageCount),
 			SlowUploadCount: selectReference(others, (*pb.PeerObservation).GetSlowUploadCount),
 		}
+		peer.comparison.Reference.RoundTrips.MedianMicros = max(peer.comparison.Reference.RoundTrips.MedianMicros, minReferenceMicros)
 	}
 }
 
@@ -242,7 +249,7 @@ func (d *Detector) updateState(now time.Time, peers []*peerState, local LocalSta
 		evidence = ""
 	}
 	if len(reports) >= minPeerCount {
-		evidence = cmp.Or(local.PayloadFailure, evidence, findDiskEvidence(d.commitSummary, reports))
+		evidence = cmp.Or(local.Failure, evidence, findDiskEvidence(d.commitSummary, reports))
 	}
 	if GetCause(evidence) == CauseFull {
 		d.fullDiskTime = now

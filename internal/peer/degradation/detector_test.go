@@ -69,6 +69,23 @@ func TestOverloadOfManyNodesDegradesNone(t *testing.T) {
 	}
 }
 
+// Each node runs for 30 of every 100 ms, and node 0 does so while the others are stopped.
+func TestNodesThatAreThrottledAlikeAreNoOutliers(t *testing.T) {
+	throttled := conditions{ownPause: 60 * time.Millisecond}
+	for _, slowLinks := range []map[[2]int]bool{{{0, 1}: true, {0, 2}: true}, {{0, 1}: true, {0, 2}: true, {0, 3}: true, {0, 4}: true}} {
+		m := newModel(len(slowLinks) + 1)
+		m.runFor(3 * time.Second)
+		m.slowLinks = slowLinks
+		m.injectFault(throttled, time.Minute, m.random.Perm(len(m.nodes))...)
+		require.Empty(t, m.listEverDegraded())
+		for _, n := range m.nodes[1:] {
+			n.ownPause = 0
+		}
+		m.runFor(4 * time.Second)
+		require.Equal(t, []int{0}, m.listEverDegraded(), "only node 0 is still throttled")
+	}
+}
+
 func TestSecondFaultOnThreeNodesDegradesNoSecondNode(t *testing.T) {
 	m := newModel(3)
 	m.runFor(3 * time.Second)
@@ -107,7 +124,7 @@ func TestNodesThatFillTogetherDoNotStayDegraded(t *testing.T) {
 	m := newModel(3)
 	m.runFor(3 * time.Second)
 	for _, n := range m.nodes {
-		require.True(t, n.UpdateStatus(m.now, LocalState{PayloadFailure: "no space"}).IsDegraded())
+		require.True(t, n.UpdateStatus(m.now, LocalState{Failure: "no space"}).IsDegraded())
 	}
 	m.injectFault(faultCases["full disk"].fault, time.Second, 0, 1, 2)
 	require.False(t, m.nodes[0].GetStatus().IsDegraded() || m.nodes[1].GetStatus().IsDegraded())
@@ -184,7 +201,7 @@ func TestSharedSymptomIsNoRecurrence(t *testing.T) {
 	m.runFor(time.Minute)
 	// Each node decides before it has heard of the others' symptoms.
 	for _, n := range m.nodes {
-		require.True(t, n.UpdateStatus(m.now, LocalState{PayloadFailure: fault.payloadFailure}).IsDegraded())
+		require.True(t, n.UpdateStatus(m.now, LocalState{Failure: fault.payloadFailure}).IsDegraded())
 	}
 	m.injectFault(fault, 10*time.Second, 0, 1, 2)
 	require.False(t, m.nodes[0].GetStatus().IsDegraded())

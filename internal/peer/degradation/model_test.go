@@ -11,7 +11,9 @@ type conditions struct {
 	delay, commitLatency time.Duration
 	lossShare            float64
 	// The node is stopped for pause at the start of each pausePeriod.
-	pause, pausePeriod   time.Duration
+	pause, pausePeriod time.Duration
+	// ownPause is what the node measures of its throttling.
+	ownPause             time.Duration
 	isUnreachable        bool
 	isUploadSlow         bool
 	bulkRate             uint64
@@ -118,7 +120,7 @@ func (m *model) stepNode(index int) {
 	if !n.isIdle {
 		n.commitCount++
 	}
-	local := LocalState{CommitCount: n.commitCount, LastCommitLatency: n.commitLatency + time.Millisecond, PayloadFailure: n.payloadFailure, IsCatchingUp: n.isCatchingUp}
+	local := LocalState{CommitCount: n.commitCount, LastCommitLatency: n.commitLatency + time.Millisecond, Failure: n.payloadFailure, IsCatchingUp: n.isCatchingUp}
 	local.BulkRate, local.IsLinkSaturated = n.bulkRate, true
 	if n.isThrottling {
 		n.diskLimitedTime += Interval
@@ -139,6 +141,9 @@ func (m *model) stepNode(index int) {
 			n.RecordOutage(m.now, storeID)
 		}
 		local.Uploads[storeID] = m.stepUploads(n, peer, storeID)
+	}
+	if n.ownPause > 0 {
+		n.recordPause(m.now, n.ownPause)
 	}
 	if m.now.Nanosecond() == 0 {
 		n.leaderCostBytes += n.leaderLoad

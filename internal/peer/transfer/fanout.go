@@ -188,6 +188,7 @@ func (f *fanout) checkQuorum(state forwarderState) (isReached bool, err error) {
 	if f.hasQuorumWithout(nil, func(*forwarder) bool { return true }) {
 		return false, nil
 	}
+	f.recordForwarding(false)
 	code := api.Code_CODE_UNAVAILABLE
 	causes := []string{fmt.Sprintf("fewer than %d of %d up-to-date followers can store the payload", f.request.FollowerQuorum, len(f.request.Voters))}
 	for _, w := range f.forwarders {
@@ -220,6 +221,7 @@ func (f *fanout) waitForSyncs(ctx context.Context, payload *sidestore.Payload) e
 	if err := f.waitForQuorum(ctx, stateSynced); err != nil {
 		return err
 	}
+	f.recordForwarding(true)
 	f.resendToRecoveredVoters(payload)
 	for quorumTime := time.Now(); ; {
 		var deadline time.Time

@@ -85,6 +85,7 @@ type Service struct {
 	claims         claimTable
 	followers      followerTable
 	sourceTimeouts sourceTimeouts
+	outage         forwardingOutage
 	writeRate      writeRate
 }
 
