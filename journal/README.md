@@ -43,6 +43,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [A second volume for the side files](design/side-volume.md)
 - [Readiness, trusted disks and stamps](design/readiness-and-trust.md)
 - [A clean stop as proof](design/clean-stop.md)
+- [Rebuilds, and zone faults under the full load](design/rebuilds-and-zone-faults.md)
 - [Maintenance and hosts](design/maintenance.md)
 
 ### Damage and recovery

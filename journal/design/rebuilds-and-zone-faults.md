@@ -1,0 +1,35 @@
+# Rebuilds, and zone faults under the full load
+
+## Problem
+
+A rebuild copied one group of 300 MiB at a time, restored 2.4 GiB by reading 9, and created about 1,000 empty replicas a second.
+
+## Changes
+
+| Cause | Change | Rejected |
+|---|---|---|
+| The copy budget counted whole logs, although a replica fetches only four payloads at a time. | A log costs at most a quarter of the budget. | No byte budget: all groups would finish together, at the end, and the space check needs the sum. |
+| Three voters reread their logs before the dead one was removed. | No check for a demoted member that is unreachable. It can repair nothing, and each record has just been verified on its source and on the replacement. | Trusting the copy in every move: a live voter that leaves is still a source for repairs. |
+| A step waits for a sync, a move has five steps, and 512 moves ran at once. | 2,048 at once, of which 512 start in each 100 ms. | Waiting for the catch-up inside the promotion: one slow learner would hold its whole batch. |
+| A copyset was reused until its receiver had half as many replicas again as the mean. | A 32nd. The limits on copysets still bound the peers. | Spreading a replaced disk's replicas: balancing would copy them back. |
+
+Three local nodes with 20,000 empty groups, one run each on a busy machine:
+
+| Build | Replicas a second | Read from the disk, MiB | CPU time, s |
+|---|---|---|---|
+| Before | 577 | 1,384 | 119 |
+| Without the check | 994 | 0 | 52 |
+| And 2,048 at once | 2,326 | 0 | 36 |
+
+The share of a dead node's replicas that its busiest receiver gets, in the allocator with 20,000 groups:
+
+| Nodes | Before | Now |
+|---|---|---|
+| 9 | 38% of 4 receivers | The same |
+| 30 | 45% of 8 | 23% of 9 |
+| 300 | 25% of 8 | 10% of 17 |
+
+## The question for separate machines
+
+Nine nodes and the full load saturate one machine before any fault, so its longest wait of 1.7 s in a zone's reboot proves nothing. With one node on each machine:
+do planned reboots stay below 250 ms, does a killed zone stay below 1 s, and which share of the link does a rebuild get?
