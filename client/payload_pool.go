@@ -19,8 +19,9 @@ const (
 	maxPayloadConnCount = 32
 	payloadIdleTimeout  = 20 * time.Second
 	payloadDialTimeout  = 2 * time.Second
-	// payloadRedialDelay follows a failed dial. A node may be at its limit, or behind a proxy that passes only gRPC.
-	payloadRedialDelay = 30 * time.Second
+	// Calls use data messages for payloadRedialDelay after a connection has failed, and twice as long after each further
+	// failure. A node may be at its limit, or behind a proxy or a firewall that passes only gRPC.
+	payloadRedialDelay, maxPayloadRedialDelay = 30 * time.Second, 16 * time.Minute
 )
 
 // payloadConn is a connection of rpc/payload_connection.go. One call uses it at a time.
@@ -40,15 +41,32 @@ type payloadPool struct {
 	// idle ends with the most recently used connection, whose TCP windows are the largest.
 	idle []*payloadConn
 	// connCount includes the connections that are in use or being dialed.
-	connCount  int
-	redialTime time.Time
-	isClosed   bool
+	connCount int
+	// No connection is used before redialTime, which is redialDelay after the last failure.
+	redialTime  time.Time
+	redialDelay time.Duration
+	isClosed    bool
+}
+
+// recordFailure makes the next calls use data messages.
+func (p *payloadPool) recordFailure() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch elapsed := time.Since(p.redialTime); {
+	case elapsed < 0:
+		return
+	case elapsed > maxPayloadRedialDelay:
+		p.redialDelay = payloadRedialDelay
+	default:
+		p.redialDelay = min(2*p.redialDelay, maxPayloadRedialDelay)
+	}
+	p.redialTime = time.Now().Add(p.redialDelay)
 }
 
 // takeIdle returns an unused connection, or nil. The caller must release it.
 func (p *payloadPool) takeIdle() *payloadConn {
 	p.mutex.Lock()
-	if len(p.idle) == 0 {
+	if len(p.idle) == 0 || time.Now().Before(p.redialTime) {
 		p.mutex.Unlock()
 		return nil
 	}
@@ -96,10 +114,10 @@ func (p *payloadPool) watchIdle(conn *payloadConn) {
 // close closes the idle connections, and the others when their calls end.
 func (p *payloadPool) close() {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.isClosed = true
-	p.mutex.Unlock()
-	for conn := p.takeIdle(); conn != nil; conn = p.takeIdle() {
-		p.release(conn, false)
+	for _, conn := range p.idle {
+		_ = conn.socket.Close() // watchIdle removes it.
 	}
 }
 
@@ -121,19 +139,21 @@ func (n *node) acquirePayloadConn(ctx context.Context, endpointID uint64) *paylo
 		p.release(conn, false)
 	}
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	if p.connCount == maxPayloadConnCount || time.Now().Before(p.redialTime) {
+		p.mutex.Unlock()
 		return nil
 	}
 	p.connCount++
 	p.mutex.Unlock()
 	conn, err := n.dialPayloadConn(ctx, endpointID)
-	p.mutex.Lock()
 	if err != nil {
 		// A deadline counts as a failure, because calls with short ones would otherwise all end in a dial that gets no answer.
-		if p.connCount--; !errors.Is(ctx.Err(), context.Canceled) {
-			p.redialTime = time.Now().Add(payloadRedialDelay)
+		if !errors.Is(ctx.Err(), context.Canceled) {
+			p.recordFailure()
 		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.connCount--
 	}
 	return conn
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/milvale/sidelog/api"
 )
 
 // A proxy that waits for the whole HTTP/2 preface never answers the handshake.
@@ -36,4 +38,31 @@ func TestUnansweredPayloadDialIsNotRepeatedByEachCall(t *testing.T) {
 			require.Zero(t, n.payloads.connCount)
 		})
 	}
+}
+
+// A firewall passes the handshake, and then drops every packet.
+func TestStalledPayloadConnectionSuspendsThePool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &node{client: &Client{}, creationTime: time.Now()}
+		cancelCallAfter := func(duration time.Duration) (redialDelay time.Duration) {
+			ctx, cancel := context.WithCancel(t.Context())
+			socket, _ := net.Pipe()
+			(&payloadStream{ctx: ctx, node: n}).holdConn(&payloadConn{Conn: socket, socket: socket})
+			time.Sleep(duration)
+			cancel()
+			synctest.Wait()
+			return time.Until(n.payloads.redialTime)
+		}
+		require.Negative(t, cancelCallAfter(payloadStallTime/2))
+		require.Equal(t, payloadRedialDelay, cancelCallAfter(2*payloadStallTime))
+		require.Equal(t, 2*payloadRedialDelay, cancelCallAfter(2*payloadRedialDelay))
+		require.Equal(t, payloadRedialDelay, cancelCallAfter(2*maxPayloadRedialDelay))
+
+		socket, _ := net.Pipe()
+		download := &downloadStream{payloadStream: payloadStream{ctx: t.Context(), node: n}}
+		download.frames.Source = timeoutReader{countingConn{socket, &n.receivedBytes[transferConnection]}}
+		startTime := time.Now()
+		require.Equal(t, api.Code_CODE_UNAVAILABLE, api.GetCode(download.receiveFrame(nil)))
+		require.Equal(t, payloadReadTimeout, time.Since(startTime))
+	})
 }

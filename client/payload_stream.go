@@ -22,8 +22,10 @@ const (
 	minReopenBytes = 8 << 20
 	// downloadChunkBytes limits the data of one message that is read from a payload connection.
 	downloadChunkBytes = 256 << 10
-	// payloadDrainTimeout is the idle timeout of a download's frames after its stream has ended, and with it gRPC's keepalives.
-	payloadDrainTimeout = 20 * time.Second
+	// payloadReadTimeout is the idle timeout of a download's frames, which gRPC's keepalives do not cover.
+	payloadReadTimeout = 20 * time.Second
+	// payloadStallTime is the time without a frame after which the connection may be why its call fails or is canceled.
+	payloadStallTime = 10 * time.Second
 )
 
 // payloadStream is a gRPC stream that can hold a payload connection.
@@ -34,6 +36,8 @@ type payloadStream struct {
 	// conn is nil unless the stream holds one. The end of ctx releases it, unless stopRelease precedes that.
 	conn        *payloadConn
 	stopRelease func() bool
+	// frameTime is when conn last carried a frame, as a reading of node.readClock.
+	frameTime atomic.Int64
 	// received is nil unless the stream's next message is being received. It is closed once next and nextError are set.
 	received  chan struct{}
 	next      codec.Raw
@@ -43,9 +47,23 @@ type payloadStream struct {
 // holdConn reports whether conn is not nil.
 func (s *payloadStream) holdConn(conn *payloadConn) bool {
 	if s.conn = conn; conn != nil {
-		s.stopRelease = context.AfterFunc(s.ctx, func() { s.node.payloads.release(conn, false) })
+		s.recordFrame()
+		s.stopRelease = context.AfterFunc(s.ctx, func() {
+			s.checkFailure(s.ctx.Err())
+			s.node.payloads.release(conn, false)
+		})
 	}
 	return conn != nil
+}
+
+func (s *payloadStream) recordFrame() { s.frameTime.Store(s.node.readClock()) }
+
+// checkFailure returns err, which ends a call that has held a payload connection. If that connection may be the cause, the retry uses data messages.
+func (s *payloadStream) checkFailure(err error) error {
+	if err != nil && (api.GetCode(err) == api.Code_CODE_UNAVAILABLE || time.Duration(s.node.readClock()-s.frameTime.Load()) > payloadStallTime) {
+		s.node.payloads.recordFailure()
+	}
+	return err
 }
 
 func (s *payloadStream) releaseConn(isReusable bool) {
@@ -56,7 +74,7 @@ func (s *payloadStream) releaseConn(isReusable bool) {
 }
 
 // startReceiving receives the next message in the background, because only a pending receive learns that the
-// stream has ended. It then calls onEnd, which must limit the wait for the payload connection.
+// stream has ended. It then calls onEnd.
 func (s *payloadStream) startReceiving(onEnd func()) {
 	s.received = make(chan struct{})
 	go func() {
@@ -123,6 +141,7 @@ func (s *uploadStream) writeFrame(data []byte) error {
 		s.releaseConn(false)
 		return io.EOF
 	}
+	s.recordFrame()
 	return nil
 }
 
@@ -131,7 +150,7 @@ func (s *uploadStream) RecvMsg(message any) error {
 		// The node answers only after it has read the empty frame.
 		err := s.finishReceiving(message)
 		s.releaseConn(err == nil && !s.hasOpenFrames)
-		return err
+		return s.checkFailure(err)
 	}
 	err := s.ClientStream.RecvMsg(message)
 	if response, _ := message.(*api.UploadResponse); err == nil && response.GetReady() != nil {
@@ -149,8 +168,6 @@ type downloadStream struct {
 	// request is nil once the first response has arrived.
 	request *api.ReadRecordRequest
 	frames  rpc.FrameReader
-	// hasEnded is set once the gRPC stream has ended.
-	hasEnded atomic.Bool
 }
 
 func (s *downloadStream) openCall() (err error) {
@@ -197,12 +214,10 @@ func (s *downloadStream) receiveFirst(message any, mayReopen bool) error {
 		return err
 	}
 	if conn := s.conn; response.UsesPayloadConnection && conn != nil {
-		s.frames.Source = drainingReader{countingConn{conn.flow.PaceReads(conn.Conn), &s.node.receivedBytes[transferConnection]}, &s.hasEnded}
+		s.frames.Source = timeoutReader{countingConn{conn.flow.PaceReads(conn.Conn), &s.node.receivedBytes[transferConnection]}}
 		s.startReceiving(func() {
-			s.hasEnded.Store(true)
-			// Both calls fail only on a closed connection.
-			if _ = conn.SetReadDeadline(time.Now().Add(payloadDrainTimeout)); s.node.client.isClosed() {
-				_ = conn.socket.Close()
+			if s.node.client.isClosed() {
+				_ = conn.socket.Close() // It fails only on a closed connection.
 			}
 		})
 		return raw.Decode(message)
@@ -242,24 +257,20 @@ func (s *downloadStream) receiveFrame(message any) error {
 	data := codec.NewDataMessage(chunk)
 	defer data.Free()
 	if err == nil {
+		s.recordFrame()
 		return data.Decode(message)
 	}
 	if s.ctx.Err() != nil {
 		return s.finishReceiving(message)
 	}
-	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the payload connection to node %s failed: %v", s.node.address, err)
+	return s.checkFailure(api.Refusedf(api.Code_CODE_UNAVAILABLE, "the payload connection to node %s failed: %v", s.node.address, err))
 }
 
-// drainingReader applies payloadDrainTimeout to each read once hasEnded is set.
-type drainingReader struct {
-	countingConn
-	hasEnded *atomic.Bool
-}
+// timeoutReader applies payloadReadTimeout to each read.
+type timeoutReader struct{ countingConn }
 
-func (r drainingReader) Read(buffer []byte) (int, error) {
-	if r.hasEnded.Load() {
-		_ = r.SetReadDeadline(time.Now().Add(payloadDrainTimeout)) // It fails only on a closed connection, which the read reports.
-	}
+func (r timeoutReader) Read(buffer []byte) (int, error) {
+	_ = r.SetReadDeadline(time.Now().Add(payloadReadTimeout)) // It fails only on a closed connection, which the read reports.
 	return r.countingConn.Read(buffer)
 }
 

@@ -25,7 +25,12 @@ type payloadEndpoint struct {
 	seed maphash.Seed
 	// connections maps connection IDs to *payloadConnection.
 	connections sync.Map
+	// offers maps each *grpcCall that has sent an upload's ready, and has not staged it yet, to that time.
+	offers sync.Map
 }
+
+// offerPollInterval is the period at which frames check that an upload may still take them.
+const offerPollInterval = time.Second
 
 type payloadConnection struct {
 	*session
@@ -77,30 +82,39 @@ func (s *server) servePayloads(ctx context.Context, caller *session) error {
 	}
 	caller.removePending()
 	limitUnsentBytes(caller.socket)
-	for c.passNextUpload(ctx) {
+	for c.passNextUpload(ctx, &s.payloads) {
 	}
 	return nil
 }
 
 // passNextUpload reports whether an upload has read all frames that the client sends next.
-func (c *payloadConnection) passNextUpload(ctx context.Context) bool {
+func (c *payloadConnection) passNextUpload(ctx context.Context, endpoint *payloadEndpoint) bool {
 	if _, err := c.reader.WaitForFrame(); err != nil {
 		return false
 	}
 	// An upload that waits for admission has not read payload_connection_id yet. One that has failed never will.
-	select {
-	case c.hasFrames <- struct{}{}:
-	case <-time.After(commitIdleTimeout):
-		return false
-	case <-ctx.Done():
-		return false
+	for frameTime := time.Now(); endpoint.hasOfferBefore(frameTime) && time.Since(frameTime) < commitIdleTimeout && ctx.Err() == nil; {
+		select {
+		case c.hasFrames <- struct{}{}:
+			select {
+			case <-c.uploadEnded:
+				return true
+			case <-ctx.Done():
+			}
+		case <-time.After(offerPollInterval):
+		case <-ctx.Done():
+		}
 	}
-	select {
-	case <-c.uploadEnded:
-		return true
-	case <-ctx.Done():
-		return false
+	return false
+}
+
+func (e *payloadEndpoint) hasOfferBefore(endTime time.Time) bool {
+	for _, offerTime := range e.offers.Range {
+		if !offerTime.(time.Time).After(endTime) {
+			return true
+		}
 	}
+	return false
 }
 
 // getID returns the endpoint ID, which is nonzero. A new connection that names it has reached the process

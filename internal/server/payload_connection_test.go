@@ -29,11 +29,9 @@ import (
 // payloadDialer counts the bytes of a Go client's payload connections, and can fail them.
 type payloadDialer struct {
 	sentBytes, receivedBytes, dialCount atomic.Int64
-	// onData, if set, runs once, when a connection has moved 1 MiB.
-	onData     func(net.Conn)
-	onDataOnce sync.Once
-	isRefusing bool
-	conns      sync.Map
+	// isBreaking closes each connection that has moved 1 MiB, and isRefusing each before its handshake.
+	isBreaking, isRefusing bool
+	conns                  sync.Map
 }
 
 type observedConn struct {
@@ -73,8 +71,8 @@ func (c *observedConn) Read(buffer []byte) (int, error) {
 func (c *observedConn) recordBytes(total *atomic.Int64, sizeBytes int) {
 	if c.isPayload.Load() {
 		total.Add(int64(sizeBytes))
-		if c.connMovedBytes.Add(int64(sizeBytes)) > 1<<20 && c.dialer.onData != nil {
-			c.dialer.onDataOnce.Do(func() { c.dialer.onData(c.Conn) })
+		if c.connMovedBytes.Add(int64(sizeBytes)) > 1<<20 && c.dialer.isBreaking {
+			c.Close()
 		}
 	}
 }
@@ -140,12 +138,12 @@ func TestGoClientMovesDataOnPayloadConnections(t *testing.T) {
 			})
 			c.waitForPayloadConnections("0", c.addresses...)
 
-			t.Run("BrokenConnectionIsRetried", func(t *testing.T) {
-				dialer := &payloadDialer{onData: func(conn net.Conn) { conn.Close() }}
+			t.Run("BrokenConnectionIsRetriedWithDataMessages", func(t *testing.T) {
+				dialer := &payloadDialer{isBreaking: true}
 				ctx, group := c.openGoGroup(t, "broken", client.Config{Dial: dialer.dial})
 				require.NoError(t, uploadAndDownload(ctx, group, data))
-				require.GreaterOrEqual(t, dialer.dialCount.Load(), int64(2))
-				dialer = &payloadDialer{onData: dialer.onData}
+				require.Positive(t, dialer.dialCount.Load())
+				dialer = &payloadDialer{isBreaking: true}
 				ctx, group = c.openGoGroup(t, "broken", client.Config{Dial: dialer.dial})
 				var downloaded bytes.Buffer
 				_, err := group.ReadRecord(ctx, 0, &downloaded, client.ReadOptions{})
@@ -333,6 +331,14 @@ func TestPayloadConnectionRefusals(t *testing.T) {
 	}
 	require.EqualValues(t, 0, c.send("GET", leader, "/v1/groups/team.a", nil).requireJSON(http.StatusOK)["next_offset"])
 
+	// This upload is refused before the node learns of its connection.
+	upload, _ = begin(log)
+	conn, _, err = writer.openPayloadConnection(leader, endpointID)
+	require.NoError(t, err)
+	require.NoError(t, rpc.WriteFrame(conn, data[:1000]))
+	upload.commit()
+	requireRefusal(upload, api.Code_CODE_INVALID_ARGUMENT)
+
 	c.waitForPayloadConnections("0", leader)
 	for index := range 64/8 + 1 {
 		_, _, err := writer.openPayloadConnection(leader, endpointID)
@@ -346,9 +352,19 @@ func TestFramesWaitForAnUploadThatIsNotAdmitted(t *testing.T) {
 		var wire bytes.Buffer
 		require.NoError(t, rpc.WriteFrame(&wire, []byte("data")))
 		c := &payloadConnection{reader: rpc.FrameReader{Source: &wire}, hasFrames: make(chan struct{}), uploadEnded: make(chan struct{})}
+		var endpoint payloadEndpoint
+		endpoint.offers.Store("queued", time.Now())
 		time.AfterFunc(5*transferIdleTimeout, func() { c.uploadEnded <- <-c.hasFrames })
-		require.True(t, c.passNextUpload(t.Context()))
+		require.True(t, c.passNextUpload(t.Context(), &endpoint))
 		require.NoError(t, rpc.WriteFrame(&wire, []byte("data")))
-		require.False(t, c.passNextUpload(t.Context()), "no upload takes these frames")
+		require.False(t, c.passNextUpload(t.Context(), &endpoint), "no upload takes these frames")
+
+		startTime := time.Now()
+		time.AfterFunc(transferIdleTimeout, func() {
+			endpoint.offers.Store("later", time.Now())
+			endpoint.offers.Delete("queued")
+		})
+		require.False(t, c.passNextUpload(t.Context(), &endpoint))
+		require.InDelta(t, transferIdleTimeout, time.Since(startTime), float64(offerPollInterval), "a later upload cannot have sent them")
 	})
 }

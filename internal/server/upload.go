@@ -85,7 +85,7 @@ func (l *logService) receiveUpload(u *uploadStream, upload *node.Upload, header 
 			u.sendReady()
 		}
 	})
-	if err != nil {
+	if u.payloads.offers.Delete(getGRPCCall(ctx)); err != nil {
 		return err
 	}
 	if staged.SizeBytes >= api.SideloadThresholdBytes {
@@ -108,7 +108,11 @@ func (l *logService) receiveUpload(u *uploadStream, upload *node.Upload, header 
 }
 
 func (u *uploadStream) sendReady() {
-	ready := &api.UploadReady{PayloadEndpointId: u.payloads.getOfferedID(getGRPCCall(u.stream.Context()))}
+	call := getGRPCCall(u.stream.Context())
+	ready := &api.UploadReady{PayloadEndpointId: u.payloads.getOfferedID(call)}
+	if ready.PayloadEndpointId != 0 {
+		u.payloads.offers.Store(call, time.Now())
+	}
 	// If the send fails, so does the next receive, which reports it.
 	_ = u.stream.Send(&api.UploadResponse{Step: &api.UploadResponse_Ready{Ready: ready}})
 }
