@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/milvale/sidelog/internal/peer/degradation"
+	"github.com/milvale/sidelog/internal/health/degradation"
 	"github.com/milvale/sidelog/internal/replica"
 	"github.com/milvale/sidelog/internal/storage/disk"
 	"github.com/milvale/sidelog/internal/wakeup"

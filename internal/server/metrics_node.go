@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/health/degradation"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/peer/degradation"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/disk"
 )

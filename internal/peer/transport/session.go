@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/milvale/sidelog/internal/health/degradation"
 	"github.com/milvale/sidelog/internal/pb"
-	"github.com/milvale/sidelog/internal/peer/degradation"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
