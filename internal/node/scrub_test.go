@@ -56,9 +56,7 @@ func TestScrubOfSideFilesContinuesAfterAStart(t *testing.T) {
 	runDamageTest(t, func(t *testing.T, c *testCluster) {
 		n := c.nodes[1]
 		first, _ := createGroupWithPayload(c)
-		second := c.createGroup()
-		second.appendRecords(generateData(2, payloadBytes))
-		c.waitForSideFiles(2)
+		createGroupWithPayload(c)
 		n.restart()
 		// The pass stalls in its first file until a save is due, and then in its second.
 		operations := []faultfs.Operation{faultfs.OperationRead}
