@@ -38,6 +38,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [Replay of young small records](design/replay-of-young-records.md)
 - [What retention may drop, and what a size counts](design/retention-and-snapshots.md)
 - [Freeing space without free space (I15), and leaving stalled sources](design/freeing-space.md)
+- [One reserve for each volume](design/one-reserve.md)
 - [Starting, rebuilding and giving up on full or broken disks](design/full-disk-start.md)
 - [Which store does this directory hold?](design/directory-identity.md)
 - [A second volume for the side files](design/side-volume.md)

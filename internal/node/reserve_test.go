@@ -268,7 +268,24 @@ func TestTruncationCommitsAfterManySmallTruncations(t *testing.T) {
 			takeFreeBytes(c.nodes...)
 			err = g.tryTruncation(offset)
 		}
-		knownbug.ExpectFailure(t, "At zero free bytes, hundreds of tiny truncations spend the reserve", g.tryTruncation(smallRecordCount+1))
+		require.NoError(t, g.tryTruncation(smallRecordCount+1))
+		require.Error(t, err, "the tiny truncations have not reached the reserve")
+	}, withTinyReserve)
+}
+
+func TestAppendRightAfterTheTruncationThatFreesAFullCluster(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, record := c.createGroup(), generateData(1, 100_000)
+		var err error
+		for api.GetCode(err) != api.Code_CODE_DISK_FULL {
+			_, err = g.tryAppend(record, nil)
+			time.Sleep(time.Second)
+		}
+		_, status := g.findLeader()
+		g.truncateBefore(status.NextOffset)
+		_, err = g.tryAppend(record, nil)
+		waitUntil(t, "the record is accepted", func() bool { _, err := g.tryAppend(record, nil); return err == nil })
+		knownbug.ExpectFailure(t, "Right after a truncation, an append can still get disk_full", err)
 	}, withTinyReserve)
 }
 
@@ -399,6 +416,6 @@ func TestDiskThatFillsBeforeTheReserveFilesExist(t *testing.T) {
 				violation = fmt.Errorf("after %d fences, a commit has waited %s for space", count, duration)
 			}
 		}
-		knownbug.ExpectFailure(t, "A disk that fills before the node has created its reserve files can stop its commits", violation)
+		knownbug.ExpectFailure(t, "A node that is upgraded from format 3 or earlier on a full disk can stop its commits", violation)
 	}, withTinyReserve)
 }

@@ -15,7 +15,12 @@ func (s *sequencer) checkReserve(command *pb.Command) *api.Error {
 	if s.log.GroupID() == MetaGroupID || s.mayUseReserve(command) {
 		return nil
 	}
-	return s.checkSpace(disk.SpaceReserveLow, priorityExhausted)
+	err := s.checkSpace(disk.SpaceReserveLow, priorityExhausted)
+	if err != nil && command.GetTruncate() != nil && s.tail.FirstOffset < s.tail.NextOffset {
+		// Clients retry this code, so a program that truncates in small steps continues once there is space.
+		return api.Refusedf(api.Code_CODE_UNAVAILABLE, "%s; a truncation must now drop a side file, %d bytes or a quarter of the records", err.Message, minTruncatedBytes)
+	}
+	return err
 }
 
 // mayUseReserve reports whether command can lead to a truncation, or cannot be repeated.
@@ -30,15 +35,26 @@ func (s *sequencer) mayUseReserve(command *pb.Command) bool {
 	case *pb.Command_SetRetention:
 		return !isRetentionInEffect(s.tail, kind.SetRetention)
 	case *pb.Command_Truncate:
-		// There is no minimum size, because the small truncations of many groups may be all that can free space.
-		return s.tail.FirstOffset < s.tail.NextOffset // A skip drops no record.
+		return s.isWorthDropping(s.tail.FirstOffset, kind.Truncate.BeforeOffset, minTruncatedBytes)
 	default:
 		return true
 	}
 }
 
-// freesConsumedRecords reports whether moved advances a lowest cursor of a group that truncates
-// consumed records, to the end, past a side file or by about a block, which exceeds the entries that it causes.
+// minTruncatedBytes is about four times what the commit of one truncation takes on a full disk.
+const minTruncatedBytes = 1 << 10
+
+// isWorthDropping reports whether the records in [fromOffset, beforeOffset) hold a side file, about minBytes, or a quarter of the group's
+// records. The small truncations of many groups may be all that can free space, and the quarter allows each group only a few of them.
+func (s *sequencer) isWorthDropping(fromOffset, beforeOffset uint64, minBytes float64) bool {
+	if beforeOffset = min(beforeOffset, s.tail.NextOffset); beforeOffset <= fromOffset {
+		return false // A skip drops no record.
+	}
+	share, payloadEnd := float64(beforeOffset-fromOffset)/float64(s.tail.NextOffset-s.tail.FirstOffset), s.log.FindFirstPayloadEnd()
+	return (fromOffset < payloadEnd && payloadEnd <= beforeOffset) || share >= 0.25 || share*float64(s.log.GetSize().TotalBytes()) >= minBytes
+}
+
+// freesConsumedRecords reports whether moved advances a lowest cursor of a group that truncates consumed records, by more than the entries that it causes.
 func (s *sequencer) freesConsumedRecords(moved *api.Cursor) bool {
 	tail, index := s.tail, findCursor(s.tail, moved.Name)
 	if !s.getRetention(tail).GetTruncateConsumed() || (index < 0 && len(tail.Cursors) > 0) {
@@ -56,11 +72,7 @@ func (s *sequencer) freesConsumedRecords(moved *api.Cursor) bool {
 			return false
 		}
 	}
-	if end := s.log.FindFirstPayloadEnd(); formerOffset < end && end <= moved.Offset {
-		return true
-	}
-	share := float64(moved.Offset-formerOffset) / float64(tail.NextOffset-tail.FirstOffset)
-	return moved.Offset == tail.NextOffset || share*float64(s.log.GetSize().TotalBytes()) >= disk.BlockBytes
+	return moved.Offset == tail.NextOffset || s.isWorthDropping(formerOffset, moved.Offset, disk.BlockBytes)
 }
 
 // commandOverheadBytes is about what a command takes in a transaction of many entries, besides its data.

@@ -42,15 +42,17 @@ func CombineLevels(main, side SpaceLevel) SpaceLevel {
 // GetNodeSpace returns the usage of all volumes as that of one disk, which is full as soon as either volume is.
 // Its headroom is what fits at the present ratio of inline bytes to side bytes. An empty node has that of both volumes.
 func (v *Volume) GetNodeSpace() Space {
-	const headroomWeight = 1.0 / 64
+	// The ratio starts from priorBytes that are divided like the headroom.
+	const priorBytes = 16 << 20
 	v.space.mu.Lock()
 	defer v.space.mu.Unlock()
 	main, side := v.space.accounts[0], v.space.accounts[len(v.space.accounts)-1]
 	quota, disk := side.getLimitsLocked()
 	if _, mainDisk := main.getLimitsLocked(); main != side {
 		mainHeadroom, sideHeadroom := float64(mainDisk.getImportHeadroomBytes()), float64(disk.getImportHeadroomBytes())
-		mainWeight, sideWeight := float64(main.mainStoreBytes)+mainHeadroom*headroomWeight, float64(side.sideBytes)+sideHeadroom*headroomWeight
 		if mainHeadroom > 0 && sideHeadroom > 0 {
+			priorShare := priorBytes / (mainHeadroom + sideHeadroom)
+			mainWeight, sideWeight := float64(main.mainStoreBytes)+mainHeadroom*priorShare, float64(side.sideBytes)+sideHeadroom*priorShare
 			disk.availableBytes = 4*disk.unitBytes + int64(min(mainHeadroom/mainWeight, sideHeadroom/sideWeight)*(mainWeight+sideWeight))
 		} else if mainHeadroom < sideHeadroom {
 			disk = mainDisk
