@@ -64,7 +64,14 @@ func (n *Node) startDirectoryTasks() {
 	n.runPeriodically("save of the sync position", 2*replica.TickInterval, n.newPositionSaver())
 	if path := n.directory.GetSideDirectory(); path != "" {
 		n.logger.Info("side files are in the side directory", "path", path, "separate_device", n.directory.HasSeparateSideDevice())
-		n.runPeriodically("rename of the side directory's owner file", replica.TickInterval, func() error { return n.directory.SaveSidePosition(n.store.GetSyncPosition()) })
+		hasFailed := false // A failed volume is logged once, not at each tick.
+		n.runPeriodically("rename of the side directory's owner file", replica.TickInterval, func() error {
+			hadFailed, err := hasFailed, n.directory.SaveSidePosition(n.store.GetSyncPosition())
+			if hasFailed = err != nil; hadFailed {
+				return nil
+			}
+			return err
+		})
 	}
 	n.runPeriodically("copy of the peers' addresses", 2*replica.TickInterval, n.newAddressCopier())
 	n.runPeriodically("check of the data directory", directoryCheckInterval, func() error {

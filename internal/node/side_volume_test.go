@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -155,6 +156,10 @@ func TestFailedMoveLeavesTheSideFiles(t *testing.T) {
 		_, err := Open(config)
 		require.ErrorIs(t, err, syscall.ENOSPC)
 		n.requireNoSideFiles("/small")
+		directory, err := identity.OpenUnchanged(n.baseFS, n.options.Directory)
+		require.NoError(t, err)
+		require.Zero(t, directory.GetRecord().SideID, "release a8ff57eb would refuse the directory")
+		require.NoError(t, directory.Close())
 		c.stopNodes()
 		n.start()
 		require.Len(t, n.listSideFiles(), len(records))
@@ -235,6 +240,19 @@ func TestOwnerFileFollowsARunningNode(t *testing.T) {
 	}, withSideDirectory)
 }
 
+func TestNodeStopsWhenItsOwnerFileIsRemoved(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		time.Sleep(time.Second)
+		synctest.Wait()
+		n.removeOwnerFiles()
+		_, _ = g.tryAppend([]byte("record"), nil) // The node may stop before it answers.
+		waitUntil(t, "the node stops", func() bool { return n.Err() != nil })
+		require.ErrorIs(t, n.Err(), identity.ErrReplaced)
+		_ = n.Close() // The main store fails to close.
+	}, withSideDirectory)
+}
+
 func TestForeignSideVolumeIsRefusedUnchanged(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		c.createGroup().appendPayloads(0, 1)
@@ -258,6 +276,54 @@ func TestForeignSideVolumeIsRefusedUnchanged(t *testing.T) {
 		n.start()
 		owner.start()
 		c.requireCleanStop()
+	}, withRealDirectory, withSideDirectory)
+}
+
+// A copy's record names the side directory of the original.
+func TestCopiedNodeLeavesTheSideFilesOfItsOriginal(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		original := n.options
+		g.appendPayloads(0, 1)
+		n.stop()
+		n.cloneTree(original.Directory, original.Directory+".older")
+		n.start()
+		g.appendPayloads(1, 1)
+		c.stopNodes()
+		names := n.listSideFiles()
+
+		// The first refusal records the copy's origin, so only the owner file exposes it at the second start.
+		n.options.Directory = original.Directory + ".older"
+		n.requireRefusedStart("is an older copy than its side directory")
+		n.options.SideDirectory = n.options.Directory + ".side"
+		n.requireRefusedStart("is an older copy than its side directory")
+		n.options = original
+		require.Equal(t, names, n.listSideFiles())
+
+		n.cloneTree(original.Directory, original.Directory+".current")
+		n.options.Directory, n.options.SideDirectory = original.Directory+".current", original.Directory+".current.side"
+		n.start()
+		require.Equal(t, names, n.listSideFiles())
+		n.stop()
+		n.options = original
+		n.start()
+		require.Equal(t, names, n.listSideFiles())
+	}, withRealDirectory, withSideDirectory)
+}
+
+func TestUnusableSideDirectoryPathIsRefused(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.nodes[2]
+		own := n.options
+		n.stop()
+		n.options.SideDirectory = own.SideDirectory + "\xe9"
+		n.requireRefusedStart("is not UTF-8")
+		n.options.SideDirectory = own.SideDirectory + "/side"
+		n.requireRefusedStart("within a directory of side files")
+		n.options.Directory, n.options.SideDirectory = own.Directory+".parent/side", own.Directory+".parent"
+		n.requireRefusedStart("within a directory of side files")
+		n.options = own
+		n.start()
 	}, withRealDirectory, withSideDirectory)
 }
 

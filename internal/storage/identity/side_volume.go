@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -156,6 +157,8 @@ func (d *Directory) openSideVolume(requestedPath string) (err error) {
 	name, pathErr := filepath.Abs(requestedPath)
 	if d.isSameDirectory(requestedPath, d.path) {
 		name = dataDirectoryName
+	} else if !utf8.ValidString(name) {
+		pathErr = fmt.Errorf("the path %q of the side directory is not UTF-8, so %s cannot hold it", name, RecordFileName)
 	}
 	switch path := d.resolveSideName(name); {
 	case pathErr != nil || path == d.side.path:
@@ -183,6 +186,9 @@ func (d *Directory) recordSideVolumes(name, obsoleteName string) error {
 		if name == dataDirectoryName {
 			r.SideDirectory = ""
 		}
+		if r.SideDirectory == "" && obsoleteName == "" && len(d.side.owners) == 0 {
+			r.SideID = 0 // Earlier releases can open the directory again after a failed move.
+		}
 	})
 }
 
@@ -196,6 +202,9 @@ func (d *Directory) moveSideFiles(name string) error {
 			return err
 		}
 	}
+	if !isInMemory(d.fs) && (isWithin(path, d.JoinSide()) || isWithin(d.path, filesPath)) {
+		return fmt.Errorf("with the side directory %s, it or the data directory would be within a directory of side files, expected separate ones", path)
+	}
 	if err := errors.Join(sidestore.CreateDirectory(d.fs, path, 0o750), sidestore.CreateDirectory(d.fs, filesPath, 0o700)); err != nil {
 		return fmt.Errorf("create the side directory: %w", err)
 	}
@@ -204,6 +213,7 @@ func (d *Directory) moveSideFiles(name string) error {
 		return err
 	}
 	d.logger.Info("moving the side files", "from", d.side.path, "to", path)
+	keepsSource := d.side.lock != nil && (len(target.owners) > 0 || d.mayBeCopy())
 	if err = d.recordSideVolumes(formerName, name); err == nil {
 		// The former owner files keep their evidence against an old main store.
 		err = d.addOwners(&target, append([]ownerName{{sideID: d.GetRecord().SideID}}, d.side.owners...))
@@ -215,12 +225,26 @@ func (d *Directory) moveSideFiles(name string) error {
 		target.unlock()
 		return errors.Join(fmt.Errorf("move the side files from %s, where they remain, to %s: %w", d.side.path, path, err), d.removeObsoleteSideFiles())
 	}
+	if keepsSource {
+		d.logger.Warn("the former side directory keeps its files, because it may be that of the original of this copy", "path", d.side.path)
+		formerName = ""
+	}
 	d.side.unlock()
 	d.side = target
 	if err := d.recordSideVolumes(name, formerName); err != nil {
 		return err
 	}
 	return d.removeObsoleteSideFiles()
+}
+
+// mayBeCopy reports whether the recorded side volume may be that of another data directory, whose record this one has copied.
+func (d *Directory) mayBeCopy() bool {
+	record := d.GetRecord()
+	if !record.HasMainStore {
+		return false
+	}
+	store, err := logstore.Open(logstore.Config{FS: d.fs, Directory: d.path, MustExist: true, ReadOnly: true, Logger: d.logger})
+	return err != nil || errors.Join(d.CheckSideVolume(store), store.Close()) != nil || d.readOrigin(logstore.DirectoryName) != record.Origin
 }
 
 func (d *Directory) addOwners(v *sideVolume, owners []ownerName) error {
@@ -340,6 +364,8 @@ func (d *Directory) SaveSidePosition(position logstore.SyncPosition) error {
 	})
 	if err == nil {
 		d.side.owners[0] = owner
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return d.guard.fail(err) // Without the file, another data directory could take the volume.
 	}
 	return err
 }
