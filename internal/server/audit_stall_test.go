@@ -51,6 +51,7 @@ func TestStalledLogDelaysOneLineAndCountsTheDroppedOnes(t *testing.T) {
 		startTime := time.Now()
 		for range maxPendingLineCount + 7 {
 			slog.New(guard).Info("line")
+			synctest.Wait() // A line that starts late would report the lines that were dropped until then.
 		}
 		require.Equal(t, logTimeout, time.Since(startTime))
 		time.Sleep(logStallDuration)
