@@ -60,16 +60,24 @@ type appendAdmission struct {
 	pendingCount, costBytes, sideloadedBytes int64
 }
 
-// admitAppend refuses an append that would miss deadline, and otherwise acquires costBytes of limits.appendBytes. A bulk append first waits for its
+func (l *logService) getAppendQueue(request *api.AppendRequest) *appendQueue {
+	if api.IsBulk(node.GetInlineBytes(request.Records), len(request.Records)) {
+		return &l.bulkAppends
+	}
+	return &l.smallAppends
+}
+
+// isTooLate reports whether request would miss deadline. Under an overload most appends
+// end here, so the callers ask before they spend anything else on them.
+func (l *logService) isTooLate(request *api.AppendRequest, deadline time.Time) bool {
+	queue := l.getAppendQueue(request)
+	return queue.shedder.GetLimit(time.Now()).IsTooLate(deadline, int(queue.pendingCount.Load()))
+}
+
+// admitAppend acquires costBytes of limits.appendBytes. A bulk append first waits for its
 // scheduler permit, and a sideloaded one for limits.sideloadedBytes, so that it holds none of those bytes, which small appends need too, while it waits.
 func (l *logService) admitAppend(ctx context.Context, request *api.AppendRequest, costBytes int64, deadline appendDeadline) (a appendAdmission, err error) {
-	a = appendAdmission{ctx: ctx, deadline: deadline, queue: &l.smallAppends, pendingCount: costBytes / requestOverheadBytes}
-	if api.IsBulk(node.GetInlineBytes(request.Records), len(request.Records)) {
-		a.queue = &l.bulkAppends
-	}
-	if !deadline.time.IsZero() && a.queue.shedder.GetLimit(time.Now()).IsTooLate(deadline.time, int(a.queue.pendingCount.Load())) {
-		return a, rpc.NewShedError(l.address)
-	}
+	a = appendAdmission{ctx: ctx, deadline: deadline, queue: l.getAppendQueue(request), pendingCount: costBytes / requestOverheadBytes}
 	a.queue.pendingCount.Add(a.pendingCount)
 	if isSideloaded(request) {
 		a.sideloadedBytes, err = l.acquireAppendBytes(ctx, l.limits.sideloadedBytes, min(costBytes, l.limits.maxSideloadedBytes))

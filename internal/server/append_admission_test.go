@@ -35,12 +35,12 @@ func offerAppends(t *testing.T, isAssumed bool, loadFactor int, timeout, warmUpT
 			if isAssumed {
 				deadline = appendDeadline{time: time.Now().Add(assumedAppendTimeout), isAssumed: true}
 			}
-			admission, err := service.admitAppend(ctx, request, requestOverheadBytes, deadline)
-			if err != nil {
-				requireCode(t, api.Code_CODE_OVERLOADED, err)
+			if service.isTooLate(request, deadline.time) {
 				count(&refusedCount, isMeasured)
 				continue
 			}
+			admission, err := service.admitAppend(ctx, request, requestOverheadBytes, deadline)
+			require.NoError(t, err)
 			idleTime = time.Now().Add(max(time.Until(idleTime), 0) + time.Millisecond)
 			delay := time.Until(idleTime)
 			pending.Go(func() {

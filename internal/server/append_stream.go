@@ -22,6 +22,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
+	"github.com/milvale/sidelog/internal/rpc"
 	"github.com/milvale/sidelog/internal/wakeup"
 )
 
@@ -37,6 +38,8 @@ type appendStream struct {
 	router *appendRouter
 	// ready wakes the sender.
 	ready chan struct{}
+	// shedError is shared by all responses that have it.
+	shedError *api.Error
 
 	mutex sync.Mutex
 	// inFlightCount is the number of accepted requests without a response.
@@ -62,7 +65,7 @@ func (l *logService) AppendStream(stream api.Log_AppendStreamServer) error {
 	}
 	s := &appendStream{
 		service: l, stream: stream, caller: getSession(stream.Context()),
-		budget: semaphore.NewWeighted(maxStreamAppendBytes), ready: make(chan struct{}, 1),
+		budget: semaphore.NewWeighted(maxStreamAppendBytes), ready: make(chan struct{}, 1), shedError: rpc.NewShedError(l.address),
 	}
 	if call := getGRPCCall(stream.Context()); call.router != nil {
 		s.router = newAppendRouter(s, call)
@@ -111,11 +114,7 @@ func (s *appendStream) startRequests(encoded []byte) error {
 		if index == len(message.Requests)-1 {
 			sampleTime = &receiveTime
 		}
-		if request.TimeoutMs > 0 { // An earlier request of the message may have blocked.
-			request.TimeoutMs = uint32(max(1, int64(request.TimeoutMs)-time.Since(receiveTime).Milliseconds()))
-		}
-		detachRequest(request)
-		if err := s.startRequest(request, sampleTime); err != nil {
+		if err := s.startRequest(request, receiveTime, sampleTime); err != nil {
 			return err
 		}
 	}
@@ -144,8 +143,15 @@ func (s *appendStream) acceptRequests(count int) bool {
 }
 
 // startRequest blocks while a budget is exhausted. It fails only if the stream is cancelled.
-func (s *appendStream) startRequest(request *api.AppendRequest, sampleTime *time.Time) error {
+func (s *appendStream) startRequest(request *api.AppendRequest, receiveTime time.Time, sampleTime *time.Time) error {
 	costBytes, refusal := measureAppend(request)
+	if request.TimeoutMs > 0 && refusal == nil {
+		// An earlier request of the message may have blocked.
+		deadline := receiveTime.Add(time.Duration(request.TimeoutMs) * time.Millisecond)
+		if request.TimeoutMs = uint32(max(1, time.Until(deadline).Milliseconds())); s.service.isTooLate(request, deadline) {
+			refusal = s.shedError
+		}
+	}
 	if refusal == nil {
 		refusal = s.caller.authorizeAppend(request.Group, request.Options)
 	}
@@ -156,10 +162,7 @@ func (s *appendStream) startRequest(request *api.AppendRequest, sampleTime *time
 		s.queueResponse(&api.AppendResponse{RequestId: request.RequestId, Error: api.AsError(refusal)}, requestOverheadBytes)
 		return nil
 	}
-	return s.submitRequest(request, costBytes, sampleTime)
-}
-
-func (s *appendStream) submitRequest(request *api.AppendRequest, costBytes int64, sampleTime *time.Time) error {
+	detachRequest(request)
 	ctx, requestID := s.stream.Context(), request.RequestId
 	if err := s.budget.Acquire(ctx, costBytes); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/memory"
 	"github.com/milvale/sidelog/internal/node"
+	"github.com/milvale/sidelog/internal/rpc"
 	"github.com/milvale/sidelog/internal/security"
 )
 
@@ -41,6 +42,9 @@ func (l *logService) appendAndWait(ctx context.Context, request *api.AppendReque
 	costBytes, err := measureAppend(request)
 	if err != nil {
 		return nil, err
+	}
+	if l.isTooLate(request, deadline.time) {
+		return nil, rpc.NewShedError(l.address)
 	}
 	if !isSideloaded(request) {
 		if err := l.node.WaitForJobRate(ctx, request); err != nil {
