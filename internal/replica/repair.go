@@ -31,10 +31,10 @@ func (s *Set) DescribeCopies(copies *pb.EntryCopies, firstIndex uint64) *api.Err
 func (s *Set) AdmitCopies(fromStore uint64, copies *pb.EntryCopies, done func(isAdmitted bool)) {
 	isAdmitted := false
 	s.runOnReplica(copies.GroupId, func(r *replica) {
-		if !r.updateVoteBound() || !r.enterTerm(copies.Term) {
+		if !r.updateVoteBound() {
 			return
 		}
-		if copies.Snapshot != nil {
+		if r.enterTerm(copies.Term); copies.Snapshot != nil {
 			r.receive(fromStore, r.raft.MakeRepairEnvelope(copies.ReplicaId, copies.Snapshot))
 		}
 		isAdmitted = true
@@ -42,11 +42,10 @@ func (s *Set) AdmitCopies(fromStore uint64, copies *pb.EntryCopies, done func(is
 	s.submit(logstore.NewBarrier(copies.GroupId), writeCallback(func() { done(isAdmitted) }))
 }
 
-// enterTerm reports whether the replica has reached term.
-func (r *replica) enterTerm(term uint64) bool {
+// enterTerm raises the replica's term to at least term.
+func (r *replica) enterTerm(term uint64) {
 	r.raft.EnterTerm(term)
 	r.drainReady()
-	return r.raft.GetTerm() >= term
 }
 
 // canReplacePrefix reports whether damage or a halt blocks the replica, and a snapshot at base covers entries that it has yet to apply.
