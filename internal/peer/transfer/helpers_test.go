@@ -18,6 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/clock"
+	"github.com/milvale/sidelog/internal/health/degradation"
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/peer/transport"
 	"github.com/milvale/sidelog/internal/scheduler"
@@ -115,7 +117,10 @@ func (c *testCluster) addNode(t testing.TB, listener net.Listener, dial func(con
 	require.NoError(t, err)
 	n := &testNode{cluster: c, fs: config.FS, directory: config.FS.PathJoin(config.Directory, sidestore.DirectoryName), listener: listener}
 	c.nodes, c.addresses[store] = append(c.nodes, n), listener.Addr().String()
-	peers := transport.New(transport.Config{StoreID: store, Address: c.addresses[store], Dial: dial, Handler: n, Logger: logger})
+	peers := transport.New(transport.Config{
+		StoreID: store, Address: c.addresses[store], Dial: dial, Handler: n, Logger: logger,
+		GetMinWireVersion: func() uint32 { return pb.MinClusterVersion }, Clock: &clock.Wall{}, Degradation: degradation.NewDetector(), Scheduler: scheduler.New(0),
+	})
 	n.Service = New(Config{Files: files, Transport: peers, Scheduler: scheduler.New(0), Logger: logger, MaxRecordBytes: maxRecordBytes})
 	t.Cleanup(func() {
 		if _, hasFaults := n.fs.(*faultfs.FS); hasFaults {

@@ -14,6 +14,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/internal/clock"
+	"github.com/milvale/sidelog/internal/health/degradation"
+	"github.com/milvale/sidelog/internal/pb"
+	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/testing/memnet"
 )
 
@@ -54,7 +58,10 @@ func startStore(t *testing.T, network *memnet.Network, storeID uint64, options .
 		peerPositions: map[uint64]SyncPosition{},
 		events:        map[uint64][]PeerEvent{},
 	}
-	config := Config{StoreID: storeID, Address: getTestAddress(storeID), Handler: s, Logger: slog.New(slog.NewTextHandler(s, nil))}
+	config := Config{
+		StoreID: storeID, Address: getTestAddress(storeID), Handler: s, Logger: slog.New(slog.NewTextHandler(s, nil)),
+		GetMinWireVersion: func() uint32 { return pb.MinClusterVersion }, Clock: &clock.Wall{}, Degradation: degradation.NewDetector(), Scheduler: scheduler.New(0),
+	}
 	for _, option := range options {
 		option(s, &config)
 	}
