@@ -300,14 +300,21 @@ func TestCopiedNodeLeavesTheSideFilesOfItsOriginal(t *testing.T) {
 		n.options = original
 		require.Equal(t, names, n.listSideFiles())
 
-		n.cloneTree(original.Directory, original.Directory+".current")
-		n.options.Directory, n.options.SideDirectory = original.Directory+".current", original.Directory+".current.side"
+		for _, isLost := range []bool{false, true} {
+			n.options.Directory = fmt.Sprint(original.Directory, ".lost-", isLost)
+			n.options.SideDirectory = n.options.Directory + ".side"
+			n.cloneTree(original.Directory, n.options.Directory)
+			directory, err := identity.OpenUnchanged(n.baseFS, n.options.Directory)
+			require.NoError(t, err)
+			require.NoError(t, directory.UpdateRecord(func(r *identity.Record) { r.IsLost = isLost }))
+			require.NoError(t, directory.Close())
+			n.start()
+			require.Equal(t, names, n.listSideFiles())
+			n.stop()
+			n.options = original
+			require.Equal(t, names, n.listSideFiles())
+		}
 		n.start()
-		require.Equal(t, names, n.listSideFiles())
-		n.stop()
-		n.options = original
-		n.start()
-		require.Equal(t, names, n.listSideFiles())
 	}, withRealDirectory, withSideDirectory)
 }
 

@@ -38,5 +38,5 @@ volume the files that the current one has too. Undoing and finishing are thus th
 An interrupted move starts again from the first file. Skipping files of the right size would trust a partial `rsync` of recycled files, and then delete the source.
 
 A review on real processes found that a copy of the data directory, started with a side directory of its own, moved the original's files away, even if the
-start was then refused as older. The source now stays if the main store has another origin or is behind the owner file, or if the target has an owner file.
+start was then refused as older. The source now stays if the main store is lost, has another origin or is behind the owner file, or if the target has an owner file.
 The origin alone is not enough, because a refused start records the new one. A current disk image with an empty target still moves the files.

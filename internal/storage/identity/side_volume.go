@@ -241,7 +241,7 @@ func (d *Directory) moveSideFiles(name string) error {
 func (d *Directory) mayBeCopy() bool {
 	record := d.GetRecord()
 	if !record.HasMainStore {
-		return false
+		return true // The evidence went with the lost store.
 	}
 	store, err := logstore.Open(logstore.Config{FS: d.fs, Directory: d.path, MustExist: true, ReadOnly: true, Logger: d.logger})
 	return err != nil || errors.Join(d.CheckSideVolume(store), store.Close()) != nil || d.readOrigin(logstore.DirectoryName) != record.Origin
