@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -161,14 +162,16 @@ func (b *batch) complete(result AppendResult, err error, due *completions) {
 
 // expireCalls fails the calls for which getError returns an error, and reports
 // whether any call remains. Their records are removed if that is still possible.
+// If that leaves a gap in the expected offsets, the calls behind it fail too.
 func (b *batch) expireCalls(getError func(context.Context) error, due *completions) (hasCalls bool) {
 	b.reserve(0)
 	records := *b.records
+	var gapError error
 	keptCount, keptBytes, readBytes := 0, 0, 0
 	for _, call := range b.calls {
 		if call.done != nil {
-			if err := getError(call.ctx); err != nil {
-				*due = append(*due, completion{done: call.done, err: withOutcome(err, b.mayBeInLog()), costBytes: call.costBytes, usage: call.usage})
+			if err := getError(call.ctx); err != nil || gapError != nil {
+				*due = append(*due, completion{done: call.done, err: withOutcome(cmp.Or(err, gapError), b.mayBeInLog()), costBytes: call.costBytes, usage: call.usage})
 				call.done = nil
 			}
 		}
@@ -182,6 +185,8 @@ func (b *batch) expireCalls(getError func(context.Context) error, due *completio
 			keptBytes += call.encodedBytes
 		} else if keptCount == 0 {
 			b.advanceExpectedOffset(1)
+		} else if first := b.settings.expectedOffset; first != nil {
+			gapError = api.Refusedf(api.Code_CODE_CONFLICT, "skipped because the append with expected offset %d has expired", *first+uint64(keptCount))
 		}
 		readBytes += call.encodedBytes
 	}

@@ -20,6 +20,7 @@ func TestConditionalAppends(t *testing.T) {
 	f := startFixture(t, devcluster.Config{})
 	f.run("ShareABatch", testConsecutiveOffsetsShareABatch)
 	f.run("ExpiredCalls", testExpiredCallShiftsNoExpectedOffset)
+	f.run("RefusedAttempt", testRefusedAttemptShiftsNoExpectedOffset)
 	f.run("OutdatedCalls", testOutdatedCallsDelayNoAppend)
 	f.run("OrderedAppender", testOrderedAppenderSkipsCallsAfterAMismatch)
 	f.run("Model", func(t *testing.T, f *fixture) { checkConditionalAppends(t, f, false) })
@@ -144,4 +145,53 @@ func checkConditionalAppends(t *testing.T, f *fixture, losesResponses bool) {
 		check()
 	}
 	require.Equal(t, records, f.readAll(group))
+}
+
+// A call that expires during an attempt keeps its record until the node has refused that attempt.
+func testRefusedAttemptShiftsNoExpectedOffset(t *testing.T, f *fixture) {
+	isSending, gate := make(chan struct{}), make(chan struct{})
+	var isRefusing atomic.Bool
+	var sendCount atomic.Int64
+	group := f.reopen(f.createGroup(), streamHooks{
+		method: api.Log_AppendStream_FullMethodName,
+		beforeSend: func(message any) error {
+			outgoing, requests := message.(*api.AppendRequests), &api.AppendRequests{}
+			err := requests.UnmarshalVT(outgoing.ProtoReflect().GetUnknown())
+			if isRefusing.Load() {
+				// The node refuses the wrong epoch, which afterReceive turns into a transient refusal.
+				outgoing.Reset()
+				outgoing.Requests, requests.Requests[0].Options.Epoch = requests.Requests, 7
+			}
+			if sendCount.Add(1) <= 2 {
+				isSending <- struct{}{}
+				<-gate
+			}
+			return err
+		},
+		afterReceive: func(message any) error {
+			for _, response := range message.(*api.AppendResponses).Responses {
+				if response.Error.GetCode() == api.Code_CODE_FENCED {
+					response.Error = api.Refusedf(api.Code_CODE_OVERLOADED, "injected")
+				}
+			}
+			return nil
+		},
+	}.buildConfig())
+	f.getStatus(group)
+	first := startAppend(f.ctx, group, "first")
+	<-isSending
+	ctx, cancel := context.WithCancel(f.ctx)
+	kept, expired, behindGap := startConditionalAppend(f.ctx, group, 1), startConditionalAppend(ctx, group, 2), startConditionalAppend(f.ctx, group, 3)
+	isRefusing.Store(true)
+	gate <- struct{}{}
+	<-isSending
+	cancel()
+	_, err := expired()
+	requireError(t, err, api.Code_CODE_TIMEOUT, api.Outcome_OUTCOME_UNKNOWN)
+	isRefusing.Store(false)
+	close(gate)
+	requireAppendedAt(t, 0, first)
+	requireAppendedAt(t, 1, kept)
+	requireRefusedAppend(t, api.Code_CODE_CONFLICT, behindGap)
+	require.Equal(t, []string{"first", "1"}, f.readAll(group))
 }

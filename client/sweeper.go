@@ -106,21 +106,19 @@ func (p *pipeline) expireCalls(due *completions) {
 }
 
 // expireBatch is b.expireCalls. In a pipeline that stops at a failure, an expired call also fails every later one.
-// So it does in a conditional batch if the removal of its record would leave a gap in the expected offsets.
 func (p *pipeline) expireBatch(b *batch, getError func(context.Context) error, due *completions) (hasCalls bool) {
-	callCount, hasFailed, hasKeptCall := len(b.calls), false, false
+	if !p.stopsAtFailure {
+		return b.expireCalls(getError, due)
+	}
+	callCount, hasFailed := len(b.calls), false
 	hasCalls = b.expireCalls(func(ctx context.Context) error {
 		err := getError(ctx)
 		if err == nil && hasFailed {
 			err = p.newSkippedError()
 		}
-		hasFailed = err != nil && (p.stopsAtFailure || hasKeptCall && b.settings.expectedOffset != nil && !b.mayBeInLog())
-		hasKeptCall = hasKeptCall || err == nil
+		hasFailed = err != nil
 		return err
 	}, due)
-	if !p.stopsAtFailure {
-		return hasCalls
-	}
 	if hasFailed {
 		p.stopAfter(b)
 	}
