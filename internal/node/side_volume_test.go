@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -202,6 +203,36 @@ func TestEmptyOrOlderSideVolumeIsRepairedAndKeepsItsVotes(t *testing.T) {
 			c.requireCleanStop()
 		}, withSideDirectory)
 	}
+}
+
+func TestNodeWithAnEmptySideVolumeIsCaughtUpOnlyWithItsFiles(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		g.appendPayloads(0, 3)
+		time.Sleep(time.Second)
+		emptySideVolume := func(n *testNode) {
+			n.stop()
+			require.NoError(t, errors.Join(n.baseFS.RemoveAll(n.options.SideDirectory), n.baseFS.MkdirAll(n.getPath("side"), 0o700)))
+			n.start()
+		}
+		for _, n := range c.nodes[:2] {
+			n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationRead}, PathPattern: "*.payload", Stall: true}}})
+		}
+		emptySideVolume(n)
+		time.Sleep(repairProgressTimeout / 2)
+		require.ErrorContains(t, n.CheckCaughtUp(), "3 missing side files")
+		for _, n := range c.nodes[:2] {
+			n.setFaults(faultfs.Faults{})
+		}
+		waitUntil(t, "the node has caught up", func() bool { return n.CheckCaughtUp() == nil })
+		require.Len(t, n.listSideFiles(), 3)
+
+		// A cold start completes although no peer has the files.
+		c.stopNodes()
+		emptySideVolume(n)
+		time.Sleep(2 * repairProgressTimeout)
+		require.NoError(t, n.CheckCaughtUp())
+	}, withSideDirectory)
 }
 
 func TestOlderDataDirectoryDeletesNoSideFile(t *testing.T) {
