@@ -60,6 +60,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [A lost voter is not waited for](design/lost-voter.md)
 - [Recovering from lost stores](design/salvage-of-lost-stores.md)
 - [Backup generations, and restore with keys and times](design/backup-generations.md)
+- [Backups, verification and creation with a million groups](design/million-groups.md)
 - [Backup and restore on the public client](design/backup-offsets.md)
 
 ### Replication
