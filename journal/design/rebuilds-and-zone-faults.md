@@ -33,3 +33,5 @@ The share of a dead node's replicas that its busiest receiver gets, in the alloc
 
 Nine nodes and the full load saturate one machine before any fault, so its longest wait of 1.7 s in a zone's reboot proves nothing. With one node on each machine:
 do planned reboots stay below 250 ms, does a killed zone stay below 1 s, and which share of the link does a rebuild get?
+
+A second question followed from the first runs: is the wait after a death during a reboot that for missed payloads, and does it fall if background fetches yield the link?
