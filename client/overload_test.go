@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -20,7 +22,9 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
 func TestEveryKindOfReadWaitsForASlot(t *testing.T) {
@@ -71,6 +75,7 @@ func TestEveryKindOfReadWaitsForASlot(t *testing.T) {
 type queueingSink struct {
 	sinkServer
 	serviceTime time.Duration
+	uploadSlot  chan struct{}
 }
 
 type queueingStream struct {
@@ -92,29 +97,50 @@ func (s queueingStream) Send(message *api.AppendResponses) error {
 	return nil
 }
 
+// Upload serves one upload at a time, and spends no more time on one whose call has ended.
+func (s *queueingSink) Upload(stream api.Log_UploadServer) error {
+	select {
+	case s.uploadSlot <- struct{}{}:
+		defer func() { <-s.uploadSlot }()
+	case <-stream.Context().Done():
+		return stream.Context().Err()
+	}
+	wakeup.Sleep(stream.Context(), s.serviceTime)
+	return s.sinkServer.Upload(stream)
+}
+
+// openGroups serves s until the end of a test on virtual time, and returns the groups of a client.
+func (s *queueingSink) openGroups(t *testing.T, groupCount int) []*client.Group {
+	s.addresses, s.uploadSlot = []string{"sink:1"}, make(chan struct{}, 1)
+	listener, server := bufconn.Listen(1<<20), grpc.NewServer(codec.ServerOptions()...)
+	api.RegisterLogServer(server, s)
+	api.RegisterClusterServer(server, s)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() {
+		server.Stop()
+		time.Sleep(time.Minute) // The goroutines of both ends return.
+	})
+	c, err := client.New(client.Config{Addresses: s.addresses, ClusterID: 1, DialOptions: []grpc.DialOption{
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }),
+	}})
+	require.NoError(t, err)
+	t.Cleanup(func() { c.Close() })
+	names := make([]string, groupCount)
+	for index := range names {
+		names[index] = strconv.Itoa(index)
+	}
+	groups, err := c.OpenGroups(t.Context(), names)
+	require.NoError(t, err)
+	return groups
+}
+
 // offerKeyedAppends offers loadFactor times the capacity of a queueingSink for duration, on virtual
 // time. It returns the counts of the results by code, for the calls that start after warmUpTime.
 func offerKeyedAppends(t *testing.T, groupCount, loadFactor int, timeout, warmUpTime, duration time.Duration) map[api.Code]int {
 	counts := map[api.Code]int{}
 	synctest.Test(t, func(t *testing.T) {
-		sink := &queueingSink{sinkServer{addresses: []string{"sink:1"}}, time.Millisecond}
-		listener, server := bufconn.Listen(1<<20), grpc.NewServer(codec.ServerOptions()...)
-		api.RegisterLogServer(server, sink)
-		api.RegisterClusterServer(server, sink)
-		go func() { _ = server.Serve(listener) }()
-		defer time.Sleep(time.Minute) // The goroutines of both ends return.
-		defer server.Stop()
-		c, err := client.New(client.Config{Addresses: sink.addresses, ClusterID: 1, DialOptions: []grpc.DialOption{
-			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }),
-		}})
-		require.NoError(t, err)
-		defer c.Close()
-		names := make([]string, groupCount)
-		for index := range names {
-			names[index] = strconv.Itoa(index)
-		}
-		groups, err := c.OpenGroups(t.Context(), names)
-		require.NoError(t, err)
+		sink := &queueingSink{serviceTime: time.Millisecond}
+		groups := sink.openGroups(t, groupCount)
 		var mutex sync.Mutex
 		var pending sync.WaitGroup
 		for index, start := 0, time.Now(); time.Since(start) < duration; index++ {
@@ -215,4 +241,32 @@ func TestShedAppendsStayOutOfTheLogAndKeepItsOrder(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestUploadsAtThreeTimesTheCapacityKeepTheGoodput(t *testing.T) {
+	const timeout, warmUpTime, duration = 2 * time.Second, 10 * time.Second, 30 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		sink := &queueingSink{serviceTime: 100 * time.Millisecond}
+		group, data := sink.openGroups(t, 1)[0], make([]byte, 256<<10)
+		_, err := group.Upload(t.Context(), bytes.NewReader(data), int64(len(data)))
+		require.NoError(t, err)
+		var savedCount atomic.Int64
+		var pending sync.WaitGroup
+		for start := time.Now(); time.Since(start) < duration; time.Sleep(sink.serviceTime / 3) {
+			isMeasured := time.Since(start) >= warmUpTime
+			pending.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
+				defer cancel()
+				if _, err := group.Upload(ctx, bytes.NewReader(data), int64(len(data))); err == nil && isMeasured {
+					savedCount.Add(1)
+				}
+			})
+		}
+		pending.Wait()
+		var violation error
+		if capacity := int64((duration - warmUpTime) / sink.serviceTime); savedCount.Load() < capacity/2 {
+			violation = fmt.Errorf("%d uploads succeeded, although the node can serve %d", savedCount.Load(), capacity)
+		}
+		knownbug.ExpectFailure(t, "Under a lasting overload, uploads can all time out", violation)
+	})
 }

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // largeBytes exceeds all windows and buffers between a leader and a follower's disk.
@@ -72,6 +74,26 @@ func TestSlowerHealthyFollowerSetsThePace(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Delay: 70 * time.Millisecond}))
 		require.Equal(t, []uint64{2, 3}, c.nodes[1].mustStage(t, c.buildRequest(1, 1, make([]byte, largeBytes))).ListSyncedStores())
+	})
+}
+
+func TestSlowerFollowerDoesNotLowerTheRateOfAMajority(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		measureUpload := func(uploadID uint64) time.Duration {
+			start := time.Now()
+			c.nodes[1].mustStage(t, c.buildRequest(1, uploadID, make([]byte, largeBytes)))
+			return time.Since(start)
+		}
+		for _, n := range c.nodes[1:] {
+			n.setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Delay: 15 * time.Millisecond}))
+		}
+		baseline := measureUpload(1)
+		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Delay: 200 * time.Millisecond}))
+		var violation error
+		if elapsed := measureUpload(2); elapsed > 2*baseline {
+			violation = fmt.Errorf("the upload took %v instead of %v", elapsed, baseline)
+		}
+		knownbug.ExpectFailure(t, "Imports run at the rate of the slowest node", violation)
 	})
 }
 
