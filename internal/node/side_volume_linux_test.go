@@ -24,6 +24,7 @@ func withTwoFileSystems(n *testNode) {
 
 // newCluster gives the nodes of these tests a side directory.
 func TestWithSideDirectory(t *testing.T) {
+	skipLargeDataInRaceBuild(t)
 	for _, test := range []func(*testing.T){
 		TestFirstImportSurvivesPowerLossOfAllNodes, TestPowerLossAtEveryOperationOfAStartOnAFullDisk, TestDiskFilledByAnotherProgram,
 		TestRestartAndTruncateOnFullFileSystem, TestRestartAndTruncateAtDiskLimit, TestRestartAndTruncateWithoutFreeInodes,

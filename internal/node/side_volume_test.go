@@ -101,6 +101,7 @@ func TestSideFilesMoveAndStayWithoutTheOption(t *testing.T) {
 
 // Each image is opened as a node that repeats the move, and as one whose operator has given it up.
 func TestMoveOfSideFilesSurvivesEveryCrash(t *testing.T) {
+	skipLargeDataInRaceBuild(t)
 	for _, move := range [][2]string{{"/data", "/first"}, {"/first", "/second"}, {"/first", "/data"}} {
 		t.Run(strings.ReplaceAll(move[0]+" to "+move[1], "/", ""), func(t *testing.T) {
 			t.Parallel()
