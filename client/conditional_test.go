@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,6 +25,7 @@ func TestConditionalAppends(t *testing.T) {
 	f.run("RefusedAttempt", testRefusedAttemptShiftsNoExpectedOffset)
 	f.run("OutdatedCalls", testOutdatedCallsDelayNoAppend)
 	f.run("OrderedAppender", testOrderedAppenderSkipsCallsAfterAMismatch)
+	f.run("Faults", testExpectedOffsetsHoldUnderFaults)
 	f.run("Model", func(t *testing.T, f *fixture) { checkConditionalAppends(t, f, false) })
 	f.run("ModelWithLostResponses", func(t *testing.T, f *fixture) { checkConditionalAppends(t, f, true) })
 }
@@ -74,21 +77,37 @@ func testExpiredCallShiftsNoExpectedOffset(t *testing.T, f *fixture) {
 
 func testOutdatedCallsDelayNoAppend(t *testing.T, f *fixture) {
 	const callCount = 4 * api.MaxProducerWindow
-	var responseCount atomic.Int64
-	group := f.reopen(f.createGroup(), streamHooks{method: api.Log_AppendStream_FullMethodName, afterReceive: func(message any) error {
-		responseCount.Add(int64(len(message.(*api.AppendResponses).Responses)))
-		return nil
+	isSending, gate := make(chan struct{}), make(chan struct{})
+	var isBlocking atomic.Bool
+	var lastRequest atomic.Pointer[api.AppendRequest]
+	group := f.reopen(f.createGroup(), streamHooks{method: api.Log_AppendStream_FullMethodName, beforeSend: func(message any) error {
+		if isBlocking.Swap(false) {
+			close(isSending)
+			<-gate
+		}
+		var requests api.AppendRequests
+		err := requests.UnmarshalVT(message.(*api.AppendRequests).ProtoReflect().GetUnknown())
+		if last := requests.Requests[len(requests.Requests)-1]; string(last.Records[0].Data) == "second" {
+			lastRequest.CompareAndSwap(nil, last)
+		}
+		return err
 	}}.buildConfig())
 	f.append(group, "first")
-	var outdated []pendingAppend
+	isBlocking.Store(true)
+	outdated := []pendingAppend{startConditionalAppend(f.ctx, group, 0)}
+	<-isSending
 	for range callCount {
 		outdated = append(outdated, startConditionalAppend(f.ctx, group, 0))
 	}
-	requireAppendedAt(t, 1, startAppend(f.ctx, group, "second"))
+	second := startAppend(f.ctx, group, "second")
+	close(gate)
+	requireAppendedAt(t, 1, second)
 	for _, wait := range outdated {
 		requireRefusedAppend(t, api.Code_CODE_OFFSET_MISMATCH, wait)
 	}
-	require.EqualValues(t, callCount+2, responseCount.Load(), "an append was sent twice")
+	producer := lastRequest.Load().Options.Producer
+	require.Zero(t, producer.PreviousSequence)
+	require.Greater(t, producer.Sequence-producer.MinSequence, uint64(api.MaxProducerWindow), "it has waited for the refusals")
 }
 
 func testOrderedAppenderSkipsCallsAfterAMismatch(t *testing.T, f *fixture) {
@@ -147,24 +166,17 @@ func checkConditionalAppends(t *testing.T, f *fixture, losesResponses bool) {
 	require.Equal(t, records, f.readAll(group))
 }
 
-// A call that expires during an attempt keeps its record until the node has refused that attempt.
-func testRefusedAttemptShiftsNoExpectedOffset(t *testing.T, f *fixture) {
-	isSending, gate := make(chan struct{}), make(chan struct{})
-	var isRefusing atomic.Bool
-	var sendCount atomic.Int64
-	group := f.reopen(f.createGroup(), streamHooks{
+// buildRefusingConfig makes the node refuse the requests that shouldRefuse selects, as it would under an overload. receive may be nil.
+func buildRefusingConfig(shouldRefuse func() bool, receive func() error) client.Config {
+	return streamHooks{
 		method: api.Log_AppendStream_FullMethodName,
 		beforeSend: func(message any) error {
 			outgoing, requests := message.(*api.AppendRequests), &api.AppendRequests{}
 			err := requests.UnmarshalVT(outgoing.ProtoReflect().GetUnknown())
-			if isRefusing.Load() {
-				// The node refuses the wrong epoch, which afterReceive turns into a transient refusal.
-				outgoing.Reset()
-				outgoing.Requests, requests.Requests[0].Options.Epoch = requests.Requests, 7
-			}
-			if sendCount.Add(1) <= 2 {
-				isSending <- struct{}{}
-				<-gate
+			outgoing.Reset()
+			outgoing.Requests = requests.Requests
+			if shouldRefuse() {
+				outgoing.Requests[0].Options.Epoch = 7
 			}
 			return err
 		},
@@ -174,24 +186,94 @@ func testRefusedAttemptShiftsNoExpectedOffset(t *testing.T, f *fixture) {
 					response.Error = api.Refusedf(api.Code_CODE_OVERLOADED, "injected")
 				}
 			}
+			if receive != nil {
+				return receive()
+			}
 			return nil
 		},
-	}.buildConfig())
+	}.buildConfig()
+}
+
+// A call that expires during an attempt keeps its record until the node has refused that attempt.
+func testRefusedAttemptShiftsNoExpectedOffset(t *testing.T, f *fixture) {
+	isSending, gate, sendCount := make(chan struct{}), make(chan struct{}), 0
+	group := f.reopen(f.createGroup(), buildRefusingConfig(func() bool {
+		if sendCount++; sendCount <= 2 {
+			isSending <- struct{}{}
+			<-gate
+		}
+		return sendCount == 2
+	}, nil))
 	f.getStatus(group)
 	first := startAppend(f.ctx, group, "first")
 	<-isSending
 	ctx, cancel := context.WithCancel(f.ctx)
 	kept, expired, behindGap := startConditionalAppend(f.ctx, group, 1), startConditionalAppend(ctx, group, 2), startConditionalAppend(f.ctx, group, 3)
-	isRefusing.Store(true)
 	gate <- struct{}{}
 	<-isSending
 	cancel()
 	_, err := expired()
 	requireError(t, err, api.Code_CODE_TIMEOUT, api.Outcome_OUTCOME_UNKNOWN)
-	isRefusing.Store(false)
 	close(gate)
 	requireAppendedAt(t, 0, first)
 	requireAppendedAt(t, 1, kept)
 	requireRefusedAppend(t, api.Code_CODE_CONFLICT, behindGap)
 	require.Equal(t, []string{"first", "1"}, f.readAll(group))
+}
+
+// Whatever becomes of the other calls, a record is in the log once at most, in call order, and at its expected offset.
+func testExpectedOffsetsHoldUnderFaults(t *testing.T, f *fixture) {
+	var sendCount, receiveCount atomic.Int64
+	reader := f.createGroup()
+	group := f.reopen(reader, buildRefusingConfig(func() bool { return sendCount.Add(1)%5 == 0 }, func() error {
+		if count := receiveCount.Add(1); count%17 == 0 {
+			return errInjected
+		} else if count%7 == 0 {
+			time.Sleep(60 * time.Millisecond) // Calls expire during their attempts.
+		}
+		return nil
+	}))
+	random := rand.New(rand.NewPCG(5, 6))
+	var pending []pendingAppend
+	expectedOffsets := map[int]uint64{}
+	for range 25 {
+		nextOffset := f.getStatus(reader).NextOffset
+		for range 4 {
+			isPlain, offset := random.IntN(5) == 0, nextOffset-min(nextOffset, uint64(max(random.IntN(8)-4, 0)))
+			for range 1 + random.IntN(6) {
+				ctx, options := f.ctx, []client.AppendOption(nil)
+				if random.IntN(8) == 0 {
+					var cancel context.CancelFunc
+					ctx, cancel = context.WithTimeout(ctx, 10*time.Millisecond)
+					t.Cleanup(cancel)
+				}
+				if !isPlain {
+					options, expectedOffsets[len(pending)] = append(options, client.WithExpectedOffset(offset)), offset
+				}
+				pending = append(pending, startAppend(ctx, group, strconv.Itoa(len(pending)), options...))
+				offset++
+			}
+			nextOffset = max(nextOffset, offset)
+		}
+		_, _ = pending[len(pending)-1]()
+	}
+	f.append(group, "end")
+	records, previous := f.readAll(reader), -1
+	for offset, record := range records[:len(records)-1] {
+		index, err := strconv.Atoi(record)
+		require.NoError(t, err)
+		require.Greater(t, index, previous)
+		if expected, isConditional := expectedOffsets[index]; isConditional {
+			require.EqualValues(t, expected, offset, "call %d", index)
+		}
+		if _, err := pending[index](); err != nil {
+			require.Equal(t, api.Outcome_OUTCOME_UNKNOWN, api.AsError(err).Outcome, "call %d: %v", index, err)
+		}
+		previous = index
+	}
+	for index, wait := range pending {
+		if result, err := wait(); err == nil {
+			require.Equal(t, strconv.Itoa(index), records[result.Offset])
+		}
+	}
 }

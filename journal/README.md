@@ -75,6 +75,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [Catch-up of many groups](design/catch-up-of-many-groups.md)
 - [Idempotent producers without a clock](design/idempotent-producers.md)
 - [Keyed appends to one group](design/keyed-appends.md), and [the key filter](design/key-filter.md)
+- [Conditional appends](design/conditional-appends.md)
 - [The cluster version](design/cluster-version.md)
 - [Ending cluster versions 1 to 3](design/minimum-cluster-version.md)
 - [Idle nodes with many replicas](design/density.md)
@@ -89,7 +90,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [One scheduler](design/one-scheduler.md)
 - [Time division of the disk](design/time-division.md)
 - [One memory budget](design/memory-budget.md)
-- [Shedding load in the client](design/overload.md)
+- [Shedding load in the client and in the node](design/overload.md)
 - [Fewer wake-ups and envelopes per small write](design/worker-pool.md)
 - [CPU per small write, outside the main store](design/small-write-cpu.md)
 - [Hand-offs, entries and collections per small write](design/small-write-hand-offs.md)

@@ -16,14 +16,15 @@ import (
 	"github.com/milvale/sidelog/internal/node"
 )
 
-// offerAppends offers loadFactor times the capacity of a FIFO server with 1,000 answers per second, on
+// offerAppends offers loadFactor times the capacity of a FIFO server with 250 answers per second, on
 // virtual time. It counts the results of the appends that arrive after warmUpTime.
 func offerAppends(t *testing.T, isAssumed bool, loadFactor int, timeout, warmUpTime, duration time.Duration) (timelyCount, refusedCount, lateCount int64) {
+	const serviceTime = 4 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		service := &logService{node: &node.Node{}, limits: &limits{appendBytes: semaphore.NewWeighted(64 << 20)}}
 		request, idleTime := newAppendRequest("g", 1), time.Now()
 		var pending sync.WaitGroup
-		for start := time.Now(); time.Since(start) < duration; time.Sleep(time.Millisecond / time.Duration(loadFactor)) {
+		for start := time.Now(); time.Since(start) < duration; time.Sleep(serviceTime / time.Duration(loadFactor)) {
 			count := func(counter *int64, isMeasured bool) {
 				if isMeasured {
 					atomic.AddInt64(counter, 1)
@@ -41,7 +42,7 @@ func offerAppends(t *testing.T, isAssumed bool, loadFactor int, timeout, warmUpT
 			}
 			admission, err := service.admitAppend(ctx, request, requestOverheadBytes, deadline)
 			require.NoError(t, err)
-			idleTime = time.Now().Add(max(time.Until(idleTime), 0) + time.Millisecond)
+			idleTime = time.Now().Add(max(time.Until(idleTime), 0) + serviceTime)
 			delay := time.Until(idleTime)
 			pending.Go(func() {
 				time.Sleep(delay)
@@ -61,7 +62,7 @@ func offerAppends(t *testing.T, isAssumed bool, loadFactor int, timeout, warmUpT
 func TestNodeKeepsItsGoodputAtThreeTimesItsCapacity(t *testing.T) {
 	for _, isAssumed := range []bool{false, true} {
 		timelyCount, refusedCount, lateCount := offerAppends(t, isAssumed, 3, 2*time.Second, 8*time.Second, 28*time.Second)
-		require.Greater(t, timelyCount, int64(20_000*8/10), "isAssumed=%t", isAssumed)
+		require.Greater(t, timelyCount, int64(20*250*8/10), "isAssumed=%t", isAssumed)
 		require.Greater(t, refusedCount, 10*lateCount, "isAssumed=%t", isAssumed)
 	}
 }
