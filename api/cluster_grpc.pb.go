@@ -100,7 +100,7 @@ type ClusterClient interface {
 	// RecoverMeta replaces a meta group that has lost its majority with one that
 	// is rebuilt from the nodes. It fails with CODE_CONFLICT if a majority is reachable.
 	RecoverMeta(ctx context.Context, in *RecoverMetaRequest, opts ...grpc.CallOption) (*RecoverMetaResponse, error)
-	// ListJobs asks every node about the import jobs. It needs no quorum.
+	// ListJobs asks every node about the import jobs. It needs no quorum, except with settings_only.
 	ListJobs(ctx context.Context, in *ListJobsRequest, opts ...grpc.CallOption) (*Jobs, error)
 	// SetJob returns once the leader of every group enforces the settings, and has answered the appends of a stopped job that it
 	// had accepted. If that is not certain after 20 s, it fails with CODE_CONFLICT; the settings are stored. It needs cluster version 5.
@@ -442,7 +442,7 @@ type ClusterServer interface {
 	// RecoverMeta replaces a meta group that has lost its majority with one that
 	// is rebuilt from the nodes. It fails with CODE_CONFLICT if a majority is reachable.
 	RecoverMeta(context.Context, *RecoverMetaRequest) (*RecoverMetaResponse, error)
-	// ListJobs asks every node about the import jobs. It needs no quorum.
+	// ListJobs asks every node about the import jobs. It needs no quorum, except with settings_only.
 	ListJobs(context.Context, *ListJobsRequest) (*Jobs, error)
 	// SetJob returns once the leader of every group enforces the settings, and has answered the appends of a stopped job that it
 	// had accepted. If that is not certain after 20 s, it fails with CODE_CONFLICT; the settings are stored. It needs cluster version 5.

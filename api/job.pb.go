@@ -489,7 +489,10 @@ func (x *Jobs) GetSilentNodes() []string {
 }
 
 type ListJobsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Returns only the jobs whose settings differ from the defaults, in the order of their changes and
+	// without their activity. The answer has every completed change, so it needs a majority of the meta group.
+	SettingsOnly  bool `protobuf:"varint,1,opt,name=settings_only,json=settingsOnly,proto3" json:"settings_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +525,13 @@ func (x *ListJobsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListJobsRequest.ProtoReflect.Descriptor instead.
 func (*ListJobsRequest) Descriptor() ([]byte, []int) {
 	return file_api_job_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListJobsRequest) GetSettingsOnly() bool {
+	if x != nil {
+		return x.SettingsOnly
+	}
+	return false
 }
 
 // SetJobRequest changes the fields that it has. The job need not have started.
@@ -687,8 +697,9 @@ const file_api_job_proto_rawDesc = "" +
 	"\x14ReportImportResponse\"N\n" +
 	"\x04Jobs\x12#\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x0f.sidelog.v1.JobR\x04jobs\x12!\n" +
-	"\fsilent_nodes\x18\x02 \x03(\tR\vsilentNodes\"\x11\n" +
-	"\x0fListJobsRequest\"\xd8\x01\n" +
+	"\fsilent_nodes\x18\x02 \x03(\tR\vsilentNodes\"6\n" +
+	"\x0fListJobsRequest\x12#\n" +
+	"\rsettings_only\x18\x01 \x01(\bR\fsettingsOnly\"\xd8\x01\n" +
 	"\rSetJobRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12/\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.sidelog.v1.JobStateH\x00R\x05state\x88\x01\x01\x12\x1b\n" +

@@ -150,6 +150,7 @@ func (m *ListJobsRequest) CloneVT() *ListJobsRequest {
 		return (*ListJobsRequest)(nil)
 	}
 	r := new(ListJobsRequest)
+	r.SettingsOnly = m.SettingsOnly
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -405,6 +406,9 @@ func (this *ListJobsRequest) EqualVT(that *ListJobsRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.SettingsOnly != that.SettingsOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -818,6 +822,16 @@ func (m *ListJobsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SettingsOnly {
+		i--
+		if m.SettingsOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1070,6 +1084,9 @@ func (m *ListJobsRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.SettingsOnly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1920,6 +1937,26 @@ func (m *ListJobsRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: ListJobsRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SettingsOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

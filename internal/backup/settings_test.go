@@ -10,6 +10,8 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/testing/devtest"
+	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
 func (f fixture) setJob(request *api.SetJobRequest) {
@@ -19,7 +21,7 @@ func (f fixture) setJob(request *api.SetJobRequest) {
 
 // describeJobs returns the settings by job ID.
 func (f fixture) describeJobs() map[string]string {
-	jobs, err := fetchJobSettings(f.Context(), f.client)
+	jobs, err := f.client.ListJobSettings(f.Context())
 	require.NoError(f, err)
 	descriptions := map[string]string{}
 	for _, setting := range jobs {
@@ -79,4 +81,22 @@ func TestBackupThatMayNotListJobsKeepsTheirSettingsAndSavesTheOthers(t *testing.
 	require.NoError(t, err)
 	require.EqualValues(t, 2, generation.Settings.Generation)
 	require.Len(t, generation.Settings.Jobs, 1)
+}
+
+func TestJobSettingsAreNotReadFromANodeThatMissedACancellation(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.StartCluster(t, devcluster.Config{})
+	lagging, others := cluster.Nodes[0], cluster.Nodes[1:]
+	f := newFixture(t, startClient(t, client.Config{Addresses: cluster.Addresses()}))
+	f.setJob(&api.SetJobRequest{JobId: "night", Weight: new(uint32(2))})
+	devtest.KillNodes(t, lagging)
+	f.setJob(&api.SetJobRequest{JobId: "night", State: api.JobState_JOB_STATE_CANCELLED.Enum()})
+	devtest.KillNodes(t, others...)
+	devtest.StartNodes(t, lagging)
+
+	f.client = startClient(t, client.Config{Addresses: []string{lagging.Address}})
+	jobs, err := callWithTimeout(t.Context(), maxSettingsTimeout/2, f.client.ListJobSettings)
+	require.Error(t, err, "outdated settings: %v", jobs)
+	devtest.StartNodes(t, others...)
+	require.Equal(t, map[string]string{"night": "cancelled 2 0"}, f.describeJobs())
 }

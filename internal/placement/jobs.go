@@ -82,8 +82,17 @@ func (s *Service) addJobSettings(request *metapb.ReportRequest) {
 	}
 }
 
-// ListJobs asks every node for its part of each job. It needs no quorum.
-func (s *Service) ListJobs(ctx context.Context, _ *api.ListJobsRequest) (*api.Jobs, error) {
+func (l *leader) listJobSettings(ctx context.Context, _ *api.ListJobsRequest) (*api.Jobs, error) {
+	result, err := &api.Jobs{}, l.prepare(ctx)
+	l.inspect(func(*control.Controller) { result.Jobs = l.service.catalog.JobSettings.GetJobs() })
+	return result, err
+}
+
+// ListJobs asks every node for its part of each job. That needs no quorum, so this node's settings may be outdated.
+func (s *Service) ListJobs(ctx context.Context, request *api.ListJobsRequest) (*api.Jobs, error) {
+	if request.GetSettingsOnly() {
+		return runOnLeader(ctx, s, request, (*leader).listJobSettings, api.ClusterClient.ListJobs)
+	}
 	if s.node.ClusterID() == 0 {
 		return nil, api.NewNotJoinedError(s.config.Address)
 	}
