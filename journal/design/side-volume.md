@@ -28,7 +28,7 @@ wrong mount of the small volume, or a copy of the data directory that someone st
 | An empty data directory beside an owned volume | Refuse. Without the owner file, the files are retained as those of a lost store. | Adopting: it cannot be told from another node's volume, or from an unmounted data volume. |
 | `--max-disk` | The sum, as before. | A cap for each volume: adoption would double what a node may take. |
 | Same device? | One queue unless sysfs proves that no block device is shared, by the check of `--stamp-dir`. There are two accounts in any case, because project quotas give one device two limits. | `st_dev`: it differs between partitions of one disk. |
-| Available bytes for placement | What fits until either volume is full, at the node's present ratio of inline to side bytes. | The sum hides a full log device. The minimum lets a 50 GiB log device stop the copy of a 100 GiB group of side files. The side volume alone makes replicas move back and forth under inline load. |
+| Available bytes for placement | What fits until either volume is full, at the node's present ratio of inline to side bytes, and at most the larger volume's free space: two directories on one file system first showed 75 of 40 GiB. | The sum hides a full log device. The minimum lets a 50 GiB log device stop the copy of a 100 GiB group of side files. The side volume alone makes replicas move back and forth under inline load. |
 
 ## The move
 

@@ -40,7 +40,8 @@ func CombineLevels(main, side SpaceLevel) SpaceLevel {
 }
 
 // GetNodeSpace returns the usage of all volumes as that of one disk, which is full as soon as either volume is.
-// Its headroom is what fits at the present ratio of inline bytes to side bytes. An empty node has that of both volumes.
+// Its headroom is what fits at the present ratio of inline bytes to side bytes.
+// It never exceeds that of the larger volume, because the two may share their free space.
 func (v *Volume) GetNodeSpace() Space {
 	// The ratio starts from priorBytes that are divided like the headroom.
 	const priorBytes = 16 << 20
@@ -53,7 +54,7 @@ func (v *Volume) GetNodeSpace() Space {
 		if mainHeadroom > 0 && sideHeadroom > 0 {
 			priorShare := priorBytes / (mainHeadroom + sideHeadroom)
 			mainWeight, sideWeight := float64(main.mainStoreBytes)+mainHeadroom*priorShare, float64(side.sideBytes)+sideHeadroom*priorShare
-			disk.availableBytes = 4*disk.unitBytes + int64(min(mainHeadroom/mainWeight, sideHeadroom/sideWeight)*(mainWeight+sideWeight))
+			disk.availableBytes = 4*disk.unitBytes + int64(min(min(mainHeadroom/mainWeight, sideHeadroom/sideWeight)*(mainWeight+sideWeight), max(mainHeadroom, sideHeadroom)))
 		} else if mainHeadroom < sideHeadroom {
 			disk = mainDisk
 		}

@@ -9,7 +9,8 @@ import (
 func TestNodeSpaceFollowsTheVolumeThatFillsFirst(t *testing.T) {
 	const gibibyte = 1 << 30
 	for name, test := range map[string]struct{ mainFreeBytes, sideFreeBytes, inlineBytes, sideBytes, headroomBytes int64 }{
-		"empty":                       {41 * gibibyte, 1001 * gibibyte, 0, 0, 1040 * gibibyte},
+		"empty":                       {41 * gibibyte, 1001 * gibibyte, 0, 0, 1000 * gibibyte},
+		"one file system":             {41 * gibibyte, 41 * gibibyte, gibibyte, gibibyte, 40 * gibibyte},
 		"side files":                  {41 * gibibyte, 1001 * gibibyte, 0, 100 * gibibyte, 1000 * gibibyte},
 		"side files on a small disk":  {41 * gibibyte, 2 * gibibyte, 0, gibibyte, gibibyte},
 		"inline records":              {41 * gibibyte, 1001 * gibibyte, 4 * gibibyte, 0, 40 * gibibyte},

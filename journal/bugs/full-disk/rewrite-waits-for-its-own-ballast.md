@@ -12,6 +12,8 @@ without `ballast.rewrite` is one step from the failure, and far more frequent. T
 | And a follower delays uncommitted commands | 4 of 180 |
 | And a borrowed ballast can be released | 0 of 180 |
 
+The test itself then passed 810 of 810 runs, which alone would prove little at the former rate.
+
 1. **No peer position file.** A periodic task created it, and the test fills the disks after 50 ms. A node without it committed five times a second.
    `TestFirstStartCreatesThePeerPositionFile`.
 2. **The leader learns of a low reserve only from its next ping.** A follower that the quorum needed stored every fence until then. It now waits
