@@ -19,6 +19,8 @@ const (
 	shedMarginGain  = 2
 	MaxShedMargin   = 2
 	shedMarginDecay = 0.1
+	// MaxShedDuration is the time after the last late answer in which the margin falls to 0.
+	MaxShedDuration = MaxShedMargin / shedMarginDecay * time.Second
 	// shedHistoryWeight is the weight of the earlier intervals in the answer rate.
 	shedHistoryWeight = 0.8
 	// An estimate needs minShedIntervalCount intervals with a backlog, so that one stall yields none. It expires maxShedAge after the last.

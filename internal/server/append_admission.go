@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,9 @@ type appendQueue struct {
 	shedder rpc.Shedder
 	// answeredCount has the answers that shedder has not seen. Only an append with a deadline pays for reporting them.
 	pendingCount, answeredCount atomic.Int64
+	// shedEndTimes has, for each timeout class, the Unix nanoseconds until which its appends may be refused. Only a late answer
+	// in that class sets it, because a slow disk that exceeds the timeout of one client is no reason to refuse the others.
+	shedEndTimes [64]atomic.Int64
 }
 
 // appendDeadline is when the caller of an append stops waiting. The zero value is a caller that waits without a limit.
@@ -48,6 +52,13 @@ type appendDeadline struct {
 	time time.Time
 	// isAssumed means that the caller has not said, and shows that an answer is late only by ending the call.
 	isAssumed bool
+	// timeoutClass is the bit length of a stated timeout, so the timeouts of one class differ by less than a factor of 2.
+	timeoutClass int
+}
+
+// newAppendDeadline returns the deadline of a caller that waits for timeout.
+func newAppendDeadline(timeout time.Duration) appendDeadline {
+	return appendDeadline{time: time.Now().Add(timeout), timeoutClass: bits.Len64(uint64(max(timeout, 1)))}
 }
 
 // appendAdmission is what an append holds until it is answered.
@@ -69,9 +80,10 @@ func (l *logService) getAppendQueue(request *api.AppendRequest) *appendQueue {
 
 // isTooLate reports whether request would miss deadline. Under an overload most appends
 // end here, so the callers ask before they spend anything else on them.
-func (l *logService) isTooLate(request *api.AppendRequest, deadline time.Time) bool {
-	queue := l.getAppendQueue(request)
-	return queue.shedder.GetLimit(time.Now()).IsTooLate(deadline, int(queue.pendingCount.Load()))
+func (l *logService) isTooLate(request *api.AppendRequest, deadline appendDeadline) bool {
+	queue, now := l.getAppendQueue(request), time.Now()
+	return now.UnixNano() < queue.shedEndTimes[deadline.timeoutClass].Load() &&
+		queue.shedder.GetLimit(now).IsTooLate(deadline.time, int(queue.pendingCount.Load()))
 }
 
 // admitAppend acquires costBytes of limits.appendBytes. A bulk append first waits for its
@@ -114,6 +126,7 @@ func (l *logService) releaseAppend(a appendAdmission) {
 		now, lateCount := time.Now(), 0
 		if a.ctx.Err() != nil || !a.deadline.isAssumed && now.After(a.deadline.time) {
 			lateCount = int(a.pendingCount)
+			a.queue.shedEndTimes[a.deadline.timeoutClass].Store(now.Add(rpc.MaxShedDuration).UnixNano())
 		}
 		a.queue.shedder.RecordAnswers(now, pendingCount >= rpc.MinBacklogCount, int(a.queue.answeredCount.Swap(0)), lateCount)
 	}

@@ -30,13 +30,13 @@ func offerAppends(t *testing.T, isAssumed bool, loadFactor int, timeout, warmUpT
 					atomic.AddInt64(counter, 1)
 				}
 			}
-			isMeasured, deadline := time.Since(start) >= warmUpTime, appendDeadline{time: time.Now().Add(timeout)}
+			isMeasured, deadline := time.Since(start) >= warmUpTime, newAppendDeadline(timeout)
 			ctx, cancel := context.WithDeadline(t.Context(), deadline.time)
 			t.Cleanup(cancel)
 			if isAssumed {
 				deadline = appendDeadline{time: time.Now().Add(assumedAppendTimeout), isAssumed: true}
 			}
-			if service.isTooLate(request, deadline.time) {
+			if service.isTooLate(request, deadline) {
 				count(&refusedCount, isMeasured)
 				continue
 			}
@@ -72,6 +72,37 @@ func TestNodeShedsNoBurstWithinItsDeadline(t *testing.T) {
 		_, refusedCount, lateCount := offerAppends(t, isAssumed, 3, 5*time.Second, 0, 2*time.Second)
 		require.Zero(t, refusedCount+lateCount, "isAssumed=%t", isAssumed)
 	}
+}
+
+// The disk takes 800 ms for any number of appends, so only the shortest timeout is missed.
+func TestLateClientCausesNoRefusalOfOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := &logService{node: &node.Node{}, limits: &limits{appendBytes: semaphore.NewWeighted(64 << 20)}}
+		request, refusedCounts := newAppendRequest("g", 1), map[string]int{}
+		var pending sync.WaitGroup
+		for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(5 * time.Millisecond) {
+			for caller, deadline := range map[string]appendDeadline{
+				"300 ms": newAppendDeadline(300 * time.Millisecond),
+				"1 s":    newAppendDeadline(time.Second),
+				"HTTP":   {time: time.Now().Add(assumedAppendTimeout), isAssumed: true},
+			} {
+				if service.isTooLate(request, deadline) {
+					refusedCounts[caller]++
+					continue
+				}
+				admission, err := service.admitAppend(t.Context(), request, requestOverheadBytes, deadline)
+				require.NoError(t, err)
+				pending.Go(func() {
+					time.Sleep(800 * time.Millisecond)
+					service.releaseAppend(admission)
+				})
+			}
+		}
+		pending.Wait()
+		require.Positive(t, refusedCounts["300 ms"])
+		require.Zero(t, refusedCounts["1 s"])
+		require.Zero(t, refusedCounts["HTTP"])
+	})
 }
 
 func TestAppendStreamShedsOnlyAppendsWithATimeout(t *testing.T) {

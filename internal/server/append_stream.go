@@ -147,8 +147,8 @@ func (s *appendStream) startRequest(request *api.AppendRequest, receiveTime time
 	costBytes, refusal := measureAppend(request)
 	if request.TimeoutMs > 0 && refusal == nil {
 		// An earlier request of the message may have blocked.
-		deadline := receiveTime.Add(time.Duration(request.TimeoutMs) * time.Millisecond)
-		if request.TimeoutMs = uint32(max(1, time.Until(deadline).Milliseconds())); s.service.isTooLate(request, deadline) {
+		request.TimeoutMs = uint32(max(1, int64(request.TimeoutMs)-time.Since(receiveTime).Milliseconds()))
+		if s.service.isTooLate(request, getStreamDeadline(request)) {
 			refusal = s.shedError
 		}
 	}
@@ -177,13 +177,17 @@ func (s *appendStream) startRequest(request *api.AppendRequest, receiveTime time
 	return ctx.Err()
 }
 
+func getStreamDeadline(request *api.AppendRequest) appendDeadline {
+	if request.TimeoutMs == 0 {
+		return appendDeadline{}
+	}
+	return newAppendDeadline(time.Duration(request.TimeoutMs) * time.Millisecond)
+}
+
 // startLocally waits for the node's admission. It calls done exactly once.
 func (s *appendStream) startLocally(request *api.AppendRequest, costBytes int64, sampleTime *time.Time, done func(*api.AppendResponse)) {
-	ctx, deadline := s.stream.Context(), appendDeadline{}
-	if request.TimeoutMs > 0 {
-		deadline.time = time.Now().Add(time.Duration(request.TimeoutMs) * time.Millisecond)
-	}
-	admission, err := s.service.admitAppend(ctx, request, costBytes, deadline)
+	ctx := s.stream.Context()
+	admission, err := s.service.admitAppend(ctx, request, costBytes, getStreamDeadline(request))
 	if err != nil {
 		done(&api.AppendResponse{Error: api.AsError(err)})
 		return

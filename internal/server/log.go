@@ -33,8 +33,10 @@ type logService struct {
 }
 
 func (l *logService) Append(ctx context.Context, request *api.AppendRequest) (*api.AppendResponse, error) {
-	deadline, _ := ctx.Deadline()
-	return l.appendAndWait(ctx, request, appendDeadline{time: deadline})
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return l.appendAndWait(ctx, request, newAppendDeadline(time.Until(deadline)))
+	}
+	return l.appendAndWait(ctx, request, appendDeadline{})
 }
 
 func (l *logService) appendAndWait(ctx context.Context, request *api.AppendRequest, deadline appendDeadline) (_ *api.AppendResponse, err error) {
@@ -43,7 +45,7 @@ func (l *logService) appendAndWait(ctx context.Context, request *api.AppendReque
 	if err != nil {
 		return nil, err
 	}
-	if l.isTooLate(request, deadline.time) {
+	if l.isTooLate(request, deadline) {
 		return nil, rpc.NewShedError(l.address)
 	}
 	if !isSideloaded(request) {

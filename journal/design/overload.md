@@ -64,6 +64,9 @@ against 0 before. Without deadlines the same nodes took 70,000/s from a backlog 
   One stall did the same for seconds. Now only deadlines count, and an estimate needs five intervals with a backlog and expires 1.5 s after the last.
 - Refusing a read only when it gets its slot. The goroutines of 2 s then wait, and a client short of CPU time collapsed again. It is now also refused on arrival.
 - Counting a cancelled read as an answer. It frees its slot early, which inflated the rate: 74% of the capacity in the model instead of over 90%.
+- One margin for all callers of a node. With syncs of 300 ms, one gRPC client with a timeout of 300 ms made the node refuse 954 of 4,798 appends of an HTTP
+  client that waited 30 s, and 262 of 11,997 with a timeout of 2 s. The previous release served them all. A node now refuses only the timeout
+  classes (powers of 2, and HTTP) that had a late answer within 20 s.
 - A margin of up to 3 keeps the queue shorter than necessary, and a node's capacity depends on the batches that a queue forms.
 
 ## Limits
