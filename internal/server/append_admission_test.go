@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/node"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // offerAppends offers loadFactor times the capacity of a FIFO server with 250 answers per second, on
@@ -74,35 +76,49 @@ func TestNodeShedsNoBurstWithinItsDeadline(t *testing.T) {
 	}
 }
 
-// The disk takes 800 ms for any number of appends, so only the shortest timeout is missed.
-func TestLateClientCausesNoRefusalOfOthers(t *testing.T) {
+// offerToSlowDisk offers 1,000 appends per second for each timeout, on virtual time. The timeout 0 is an HTTP client that never
+// gives up. Each append waits for the running commit and its own, which take commitTime for any number of appends.
+// The result counts, by timeout, the refused appends that would have been answered in time.
+func offerToSlowDisk(t *testing.T, commitTime time.Duration, timeouts ...time.Duration) map[time.Duration]int {
+	lostCounts := map[time.Duration]int{}
 	synctest.Test(t, func(t *testing.T) {
 		service := &logService{node: &node.Node{}, limits: &limits{appendBytes: semaphore.NewWeighted(64 << 20)}}
-		request, refusedCounts := newAppendRequest("g", 1), map[string]int{}
+		request := newAppendRequest("g", 1)
 		var pending sync.WaitGroup
-		for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(5 * time.Millisecond) {
-			for caller, deadline := range map[string]appendDeadline{
-				"300 ms": newAppendDeadline(300 * time.Millisecond),
-				"1 s":    newAppendDeadline(time.Second),
-				"HTTP":   {time: time.Now().Add(assumedAppendTimeout), isAssumed: true},
-			} {
-				if service.isTooLate(request, deadline) {
-					refusedCounts[caller]++
-					continue
+		for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(time.Millisecond) {
+			delay := 2*commitTime - time.Since(start)%commitTime
+			for _, timeout := range timeouts {
+				deadline := newAppendDeadline(timeout)
+				if timeout == 0 {
+					deadline = appendDeadline{time: time.Now().Add(assumedAppendTimeout), isAssumed: true}
 				}
-				admission, err := service.admitAppend(t.Context(), request, requestOverheadBytes, deadline)
-				require.NoError(t, err)
-				pending.Go(func() {
-					time.Sleep(800 * time.Millisecond)
-					service.releaseAppend(admission)
-				})
+				if !service.isTooLate(request, deadline) {
+					admission, err := service.admitAppend(t.Context(), request, requestOverheadBytes, deadline)
+					require.NoError(t, err)
+					pending.Go(func() {
+						time.Sleep(delay)
+						service.releaseAppend(admission)
+					})
+				} else if timeout == 0 || delay < timeout {
+					lostCounts[timeout]++
+				}
 			}
 		}
 		pending.Wait()
-		require.Positive(t, refusedCounts["300 ms"])
-		require.Zero(t, refusedCounts["1 s"])
-		require.Zero(t, refusedCounts["HTTP"])
 	})
+	return lostCounts
+}
+
+func TestLateClientCausesNoRefusalOfOthers(t *testing.T) {
+	require.Empty(t, offerToSlowDisk(t, 450*time.Millisecond, 300*time.Millisecond, time.Second, 0))
+}
+
+func TestSlowDiskCausesNoRefusalOfTimelyAppends(t *testing.T) {
+	var violation error
+	if lostCount := offerToSlowDisk(t, 600*time.Millisecond, time.Second)[time.Second]; lostCount > 1000 {
+		violation = fmt.Errorf("%d of 10,000 appends were refused and would have been answered in time", lostCount)
+	}
+	knownbug.ExpectFailure(t, "A disk or link that is so slow that some appends miss their timeout counts as an overload", violation)
 }
 
 func TestAppendStreamShedsOnlyAppendsWithATimeout(t *testing.T) {

@@ -75,4 +75,6 @@ against 0 before. Without deadlines the same nodes took 70,000/s from a backlog 
 - Calls that succeed under overload take half of their timeout or more.
 - Other clients than the Go client get only the nodes' backpressure. Uploads, and bulk appends below 257 pending calls, are not shed.
 - Reads that take over 0.5 s each, such as large pages on a slow link, are limited only to 2,048 starts per second and node.
+- Shedding cannot shorten a latency that does not come from the queue, and it lowers the answer rate, which raises the estimate. On virtual time, with commits of 600 ms
+  and a timeout of 1 s, 11,500 of 60,000 appends succeeded, against 40,000 without shedding. Suspending it after late answers from a short queue is untried.
 - A timeout near the unloaded round trip also makes answers late. The client then sheds down to 256 pending appends, without gain.
