@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -32,7 +33,7 @@ const (
 // can have in flight. Running a few to completion has the throughput of running all
 // at once, with half their mean latency and a fraction of their memory.
 //
-// A running transfer is not preempted, so those that must never wait for a large
+// Only a much heavier job preempts a running transfer, so those that must never wait for a large
 // import or for catch-up have queues of their own: small uploads, and fetches for a quorum.
 type queues struct {
 	uploads, smallUploads         *scheduler.Queue
@@ -41,13 +42,15 @@ type queues struct {
 	receivedChunks                 *scheduler.Queue
 	snapshotFetches, snapshotSends *scheduler.Queue
 	entryFetches, entrySends       *scheduler.Queue
+	// heavyWaiters holds each *admission that waits in uploads with a weight above startedWeight.
+	heavyWaiters sync.Map
 }
 
-func newQueues(owner *scheduler.Scheduler, uploadBytes, receiveBytes int64) queues {
+func newQueues(owner *scheduler.Scheduler, uploadBytes, receiveBytes int64) *queues {
 	newQueue := func(name string, limitBytes int64) *scheduler.Queue {
 		return owner.NewQueue(scheduler.Resource{Name: name, MinBytes: limitBytes, InitialBytes: limitBytes, MaxBytes: limitBytes})
 	}
-	return queues{
+	return &queues{
 		uploads:         newQueue("uploads", uploadBytes),
 		smallUploads:    newQueue("small_uploads", uploadBytes),
 		catchUpFetches:  newQueue("catch_up_fetches", fetchWindowCount*windowBytes),
@@ -89,21 +92,24 @@ func (q *queues) admitFetch(ctx context.Context, request fetchRequest) (*schedul
 
 // admission is an upload's permit, which it releases while its client is slow.
 type admission struct {
+	queues  *queues
 	queue   *scheduler.Queue
 	request scheduler.Request
+	weight  int64
 	// permit is nil unless the admission is held.
-	permit     *scheduler.Permit
-	hasStarted bool
+	permit                   *scheduler.Permit
+	hasStarted, wasPreempted bool
 }
 
 // newAdmission returns an admission that is not held. Jobs share the queue by weight, and within a job the oldest upload goes
 // first. With shares for groups, the uploads to a hot group would wait for those of all others until they time out.
 func (q *queues) newAdmission(upload StageRequest) *admission {
-	a := &admission{queue: q.uploads, request: scheduler.Request{Class: scheduler.ClassImport, GroupID: xxh3.HashString(upload.JobID), CostBytes: windowBytes}}
+	a := &admission{queues: q, queue: q.uploads, weight: int64(max(upload.JobWeight, 1))}
+	a.request = scheduler.Request{Class: scheduler.ClassImport, GroupID: xxh3.HashString(upload.JobID), CostBytes: windowBytes}
 	if isSmallUpload(upload.SizeBytes) {
 		a.queue, a.request.CostBytes = q.smallUploads, max(upload.SizeBytes, minUploadCostBytes)
 	}
-	a.request.ShareBytes = max(upload.SizeBytes, a.request.CostBytes) / int64(max(upload.JobWeight, 1))
+	a.request.ShareBytes = max(upload.SizeBytes, a.request.CostBytes) / a.weight
 	return a
 }
 
@@ -115,10 +121,26 @@ func (a *admission) acquire(ctx context.Context) (err error) {
 		if a.hasStarted {
 			request.GroupID, request.ShareBytes = ^request.GroupID, request.ShareBytes/startedWeight
 		}
+		if a.weight > startedWeight && a.queue == a.queues.uploads {
+			a.queues.heavyWaiters.Store(a, nil)
+			defer a.queues.heavyWaiters.Delete(a)
+		}
 		a.permit, err = a.queue.Acquire(ctx, request)
 		a.hasStarted = true
 	}
 	return err
+}
+
+// checkPreemption reports whether the upload should queue again, because one waits that would then pass it.
+// It does so once at most, so a light job keeps its share, and its started uploads do not accumulate.
+func (a *admission) checkPreemption() bool {
+	for waiter := range a.queues.heavyWaiters.Range {
+		if !a.wasPreempted && a.queue == a.queues.uploads && waiter.(*admission).weight > startedWeight*a.weight {
+			a.wasPreempted = true
+			return true
+		}
+	}
+	return false
 }
 
 // release does nothing if the admission is not held.

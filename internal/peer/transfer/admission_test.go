@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
@@ -185,4 +187,35 @@ type delayedReader struct {
 func (r *delayedReader) Read(buffer []byte) (int, error) {
 	time.Sleep(r.delay)
 	return r.Reader.Read(buffer)
+}
+
+func TestHeavyJobPreemptsEachUploadOnce(t *testing.T) {
+	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
+		c.nodes[1].queues = newQueues(scheduler.New(0), windowBytes, testReceivePoolBytes)
+		data, order := generateData(1, 24*mib), make(chan uint32, 4)
+		start := func(jobWeight uint32, sizeBytes int) {
+			request := c.buildRequest(1, uint64(jobWeight), data[:sizeBytes])
+			request.JobID, request.JobWeight = fmt.Sprint(jobWeight), jobWeight
+			request.Source = &delayedReader{request.Source, slowChunkTime / 2}
+			go func() {
+				staged, err := c.nodes[1].Stage(t.Context(), request)
+				if assert.NoError(t, err) {
+					assert.Equal(t, api.ComputeDigest(data[:sizeBytes]), staged.PayloadInfo().Digest)
+					staged.Abort()
+				}
+				order <- jobWeight
+			}()
+			advanceTime(2 * slowChunkTime)
+		}
+		start(1, len(data))
+		start(100, windowBytes)
+		require.EqualValues(t, 100, <-order)
+		start(200, windowBytes)
+		require.Equal(t, []uint32{1, 200}, []uint32{<-order, <-order})
+
+		start(2, len(data))
+		start(2*startedWeight, windowBytes)
+		require.Equal(t, []uint32{2, 2 * startedWeight}, []uint32{<-order, <-order}, "the started upload would pass it again")
+		c.requireNothingLeft(t)
+	})
 }

@@ -76,7 +76,7 @@ type Service struct {
 	// so that a quorum waits for no other peer, and no other peer for a slow one.
 	quorumReadPool, slowPeerReadPool *sidestore.ChunkPool
 
-	queues      queues
+	queues      *queues
 	slowUploads slowUploads
 
 	sendSnapshot SnapshotSender

@@ -63,6 +63,9 @@ func (r *sourceReader) readChunk(ctx context.Context) (*sidestore.Chunk, error) 
 		r.service.slowUploads.getStallFlag(r.sizeBytes).Store(false)
 	}
 	if err == nil && !r.isAtEnd && (!isSlow || r.service.transport.IsSaturated()) {
+		if r.admission.checkPreemption() && r.service.slowUploads.add(r) {
+			r.admission.release()
+		}
 		err = r.admission.acquire(ctx)
 		r.service.slowUploads.remove(r)
 	}
