@@ -49,7 +49,7 @@ func (s *payloadStream) holdConn(conn *payloadConn) bool {
 	if s.conn = conn; conn != nil {
 		s.recordFrame()
 		s.stopRelease = context.AfterFunc(s.ctx, func() {
-			s.checkFailure(s.ctx.Err())
+			s.recordResult(s.ctx.Err())
 			s.node.payloads.release(conn, false)
 		})
 	}
@@ -58,12 +58,11 @@ func (s *payloadStream) holdConn(conn *payloadConn) bool {
 
 func (s *payloadStream) recordFrame() { s.frameTime.Store(s.node.readClock()) }
 
-// checkFailure returns err, which ends a call that has held a payload connection. If that connection may be the cause, the retry uses data messages.
-func (s *payloadStream) checkFailure(err error) error {
+// recordResult makes the retry use data messages if the payload connection may be the cause of err.
+func (s *payloadStream) recordResult(err error) {
 	if err != nil && (api.GetCode(err) == api.Code_CODE_UNAVAILABLE || time.Duration(s.node.readClock()-s.frameTime.Load()) > payloadStallTime) {
 		s.node.payloads.recordFailure()
 	}
-	return err
 }
 
 func (s *payloadStream) releaseConn(isReusable bool) {
@@ -150,7 +149,8 @@ func (s *uploadStream) RecvMsg(message any) error {
 		// The node answers only after it has read the empty frame.
 		err := s.finishReceiving(message)
 		s.releaseConn(err == nil && !s.hasOpenFrames)
-		return s.checkFailure(err)
+		s.recordResult(err)
+		return err
 	}
 	err := s.ClientStream.RecvMsg(message)
 	if response, _ := message.(*api.UploadResponse); err == nil && response.GetReady() != nil {
@@ -263,7 +263,8 @@ func (s *downloadStream) receiveFrame(message any) error {
 	if s.ctx.Err() != nil {
 		return s.finishReceiving(message)
 	}
-	return s.checkFailure(api.Refusedf(api.Code_CODE_UNAVAILABLE, "the payload connection to node %s failed: %v", s.node.address, err))
+	s.node.payloads.recordFailure()
+	return api.Refusedf(api.Code_CODE_UNAVAILABLE, "the payload connection to node %s failed: %v", s.node.address, err)
 }
 
 // timeoutReader applies payloadReadTimeout to each read.
