@@ -131,6 +131,15 @@ func (t *importTurn) waitUntil(ctx context.Context, isReady func(turnState) bool
 	return nil
 }
 
+// canCommit reports whether every earlier file has committed.
+func (t *importTurn) canCommit() bool {
+	if t == nil {
+		return true
+	}
+	state := t.getState()
+	return state.areFinished && state.failure == nil
+}
+
 // waitToCommit returns nil once every earlier file has committed, or once
 // streamEnded is closed.
 func (t *importTurn) waitToCommit(streamEnded <-chan struct{}) error {

@@ -80,7 +80,9 @@ type upload struct {
 	firstFailure error
 	// isUnknown is set once a commit may have been applied.
 	isUnknown bool
-	bound     attemptBound
+	// isCommitSent describes the current attempt.
+	isCommitSent bool
+	bound        attemptBound
 }
 
 func (g *Group) newUpload(settings appendSettings) *upload {
@@ -141,9 +143,10 @@ func (u *upload) recordFailure(target *node, failure *api.Error, failingFor time
 
 // attempt runs the protocol once. Until the commit is sent, every failure is a refusal.
 func (u *upload) attempt(ctx context.Context, target *node) (*api.AppendResponse, error) {
+	u.isCommitSent = false
 	stream, response, err := u.stage(ctx, target)
 	if err != nil {
-		return nil, withOutcome(err, false)
+		return nil, withOutcome(err, u.isCommitSent && hasUnknownOutcome(err))
 	}
 	if duplicate := response.GetResult(); duplicate != nil {
 		return duplicate, nil
@@ -155,24 +158,34 @@ func (u *upload) attempt(ctx context.Context, target *node) (*api.AppendResponse
 		defer close(received)
 		response, receiveErr = receiveUploadResponse(stream, target)
 	}()
-	if err := u.turn.waitToCommit(received); err != nil {
-		return nil, withOutcome(err, false)
-	}
-	if u.checkSource != nil {
-		if err := u.checkSource(); err != nil {
+	if !u.isCommitSent {
+		if err := u.turn.waitToCommit(received); err != nil {
+			return nil, withOutcome(err, false)
+		}
+		if err := u.sendCommit(stream, received); err != nil {
 			return nil, err
 		}
 	}
-	isCommitSent := !isDone(received) && stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Commit{Commit: &api.UploadCommit{}}}) == nil
 	<-received
 	switch {
 	case receiveErr != nil:
-		return nil, withOutcome(receiveErr, isCommitSent && hasUnknownOutcome(receiveErr))
+		return nil, withOutcome(receiveErr, u.isCommitSent && hasUnknownOutcome(receiveErr))
 	case response.GetResult() == nil:
 		return nil, api.Unknownf(api.Code_CODE_INTERNAL, "node %s answered a commit with %v", target.address, response)
 	default:
 		return response.GetResult(), nil
 	}
+}
+
+// sendCommit returns only the error of checkSource. It sends nothing if streamEnded is closed.
+func (u *upload) sendCommit(stream api.Log_UploadClient, streamEnded <-chan struct{}) error {
+	if u.checkSource != nil {
+		if err := u.checkSource(); err != nil {
+			return err
+		}
+	}
+	u.isCommitSent = !isDone(streamEnded) && stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Commit{Commit: &api.UploadCommit{}}}) == nil
+	return nil
 }
 
 // stage returns once the record is staged, or is known to be a duplicate.
@@ -211,7 +224,7 @@ func (u *upload) stage(ctx context.Context, target *node) (api.Log_UploadClient,
 	return stream, response, err
 }
 
-// sendData sends the record and the finish step. It returns only errors of the source.
+// sendData sends the record and the finish step, and on a long path the commit. It returns only errors of the source.
 func (u *upload) sendData(stream api.Log_UploadClient, rate *uploadRate) error {
 	source, err := u.openSource()
 	if err != nil {
@@ -247,7 +260,11 @@ func (u *upload) sendData(stream api.Log_UploadClient, rate *uploadRate) error {
 		// Later attempts present it in the header, where it identifies a duplicate.
 		u.header.Digest = api.SumDigest(hasher)
 	}
-	_ = stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Finish{Finish: &api.UploadFinish{Digest: u.header.Digest}}})
+	isFinished := stream.Send(&api.UploadRequest{Step: &api.UploadRequest_Finish{Finish: &api.UploadFinish{Digest: u.header.Digest}}}) == nil
+	// That saves a round trip, but a connection that breaks during the syncs then leaves the outcome to the retry.
+	if isFinished && u.turn.canCommit() && rate.target.readTraffic(transferConnection).IsLongPath {
+		return u.sendCommit(stream, nil)
+	}
 	return nil
 }
 

@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -18,6 +20,7 @@ import (
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/api/codec"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/peer/pacing"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
 )
 
@@ -26,6 +29,7 @@ func TestUpload(t *testing.T) {
 	f.run("Sizes", testUploadSizes)
 	f.run("FailingSource", testUploadFailingSource)
 	f.run("LostResult", testUploadLostResult)
+	f.run("EarlyCommitOnALongPath", testEarlyCommitOnALongPath)
 	f.run("OwnAttemptIsNoDuplicate", testOwnAttemptIsNoDuplicate)
 	f.run("InterruptedData", testUploadInterruptedData)
 	f.run("ImportOrderAndRerun", testImportOrderAndRerun)
@@ -103,6 +107,61 @@ func testUploadLostResult(t *testing.T, f *fixture) {
 	require.False(t, result.Duplicate)
 	require.EqualValues(t, 1, f.getStatus(group).NextOffset)
 	f.requireRecord(group, 0, data)
+}
+
+type longPathConn struct{ net.Conn }
+
+func (longPathConn) ReadTraffic() pacing.Traffic { return pacing.Traffic{IsLongPath: true} }
+
+func testEarlyCommitOnALongPath(t *testing.T, f *fixture) {
+	var commitCount atomic.Int64
+	var onStaged func() error
+	config := streamHooks{method: api.Log_Upload_FullMethodName, beforeSend: func(message any) error {
+		if request, _ := message.(*api.UploadRequest); request.GetCommit() != nil {
+			commitCount.Add(1)
+		}
+		return nil
+	}, afterReceive: func(message any) error {
+		if message.(*api.UploadResponse).GetStaged() != nil {
+			return onStaged()
+		}
+		return nil
+	}}.buildConfig()
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return longPathConn{conn}, err
+	}
+	groups, data := f.createGroups(2), generateData(1, 2<<20)
+	group := f.reopen(groups[0], config)
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	onStaged = func() error {
+		assert.Positive(t, commitCount.Load(), "the commit must precede the answer")
+		cancel()
+		return context.Canceled
+	}
+	_, err := group.Upload(ctx, bytes.NewReader(data), int64(len(data)))
+	require.Equal(t, api.Outcome_OUTCOME_UNKNOWN, api.AsError(err).GetOutcome(), "%v", err)
+
+	// The retry of a lost answer appends no second record.
+	group = f.reopen(groups[1], config)
+	failFirst := failOnce(matchAny)
+	onStaged = func() error { return failFirst(nil) }
+	result, err := group.Upload(f.ctx, bytes.NewReader(data), int64(len(data)))
+	require.NoError(t, err)
+	require.False(t, result.Duplicate)
+	require.EqualValues(t, 1, f.getStatus(group).NextOffset)
+
+	// A file commits early only if those before it have.
+	var files []client.ImportFile
+	for index, sizeBytes := range []int64{2 << 20, 300 << 10, 1 << 20, 400 << 10} {
+		files = append(files, client.ImportFile{Group: group, Name: fmt.Sprint(index), Source: bytes.NewReader(data), SizeBytes: sizeBytes})
+	}
+	results, err := f.newClient(config).Import(f.ctx, files, client.ImportOptions{})
+	require.NoError(t, err)
+	for index, result := range results {
+		require.EqualValues(t, 1+index, result.Offset)
+	}
 }
 
 // Each call loses its first result, and is made twice: only the second is a duplicate.

@@ -7,6 +7,8 @@ type Traffic struct {
 	ReceivedBytes, AcknowledgedBytes uint64
 	// HasBacklog means that written bytes wait for their transmission or retransmission.
 	HasBacklog bool
+	// IsLongPath means that the round trip is at least longRoundTrip.
+	IsLongPath bool
 }
 
 // ReadTraffic returns the zero value if conn is closed or has no counters. A simulated connection has its own.
@@ -18,5 +20,8 @@ func ReadTraffic(conn net.Conn) Traffic {
 	if socket := getSocket(conn); socket != nil {
 		counters, _ = socket.readCounters() // It returns the zero value with an error.
 	}
-	return Traffic{ReceivedBytes: counters.receivedBytes, AcknowledgedBytes: counters.acknowledgedBytes, HasBacklog: counters.hasBacklog}
+	return Traffic{
+		ReceivedBytes: counters.receivedBytes, AcknowledgedBytes: counters.acknowledgedBytes,
+		HasBacklog: counters.hasBacklog, IsLongPath: counters.minRoundTrip >= longRoundTrip,
+	}
 }
