@@ -29,13 +29,15 @@ type Flow struct {
 }
 
 // NewFlow returns a Flow of scheduler.ClassImport, or nil if conn is within this host.
-func (l *Link) NewFlow(conn net.Conn) *Flow {
+func (l *Link) NewFlow(conn net.Conn) *Flow { return l.newFlow(conn, false) }
+
+func (l *Link) newFlow(conn net.Conn, isPeer bool) *Flow {
 	if IsWithinHost(conn) {
 		return nil
 	}
 	flow := &Flow{link: l}
 	if socket := getSocket(conn); socket != nil {
-		flow.window = &window{socket: socket, path: l.paths.get(conn.RemoteAddr())}
+		flow.window = &window{socket: socket, path: l.paths.get(conn.RemoteAddr()), isPeer: isPeer}
 		flow.window.measureRate(time.Now())
 		flow.needsSendBuffer.Store(flow.window.counters.minRoundTrip >= longRoundTrip)
 	}
@@ -85,10 +87,10 @@ func (f *Flow) WaitToSend(ctx context.Context, sizeBytes int) error {
 	return f.link.WaitToSend(ctx, scheduler.ClassRead, sizeBytes)
 }
 
-// PaceConn returns conn with paced reads and writes, or conn itself if it is within this host.
+// PaceConn returns a connection to a peer with paced reads and writes, or conn itself if it is within this host.
 // A write that waits fails when ctx ends.
 func (l *Link) PaceConn(ctx context.Context, conn net.Conn) net.Conn {
-	if flow := l.NewFlow(conn); flow != nil {
+	if flow := l.newFlow(conn, true); flow != nil {
 		return &pacedConn{receivingConn{conn, flow}, ctx}
 	}
 	return conn

@@ -46,7 +46,7 @@ func (p *Path) RecordRoundTrip(roundTrip time.Duration) time.Duration {
 // maxPathCount limits the hosts in a pathTable (I8).
 const maxPathCount = 4096
 
-// A connection whose minimum round trip exceeds its host's by maxHandshakeDelay keeps its own: it may lead to a distant client behind a NAT.
+// A client's connection whose minimum round trip exceeds its host's by maxHandshakeDelay keeps its own: the client may be a distant one behind a NAT.
 const maxHandshakeDelay = 4 * time.Millisecond
 
 // pathTable lets the connections of a host share a Path. One that was opened under load

@@ -42,6 +42,8 @@ type window struct {
 	bytesPerSecond           float64
 	// hadQueue ends the connection's slow start.
 	hadQueue bool
+	// isPeer says that all connections from the remote host have the same path.
+	isPeer bool
 }
 
 // getSocket returns nil unless conn is a TCP or TLS connection.
@@ -63,7 +65,7 @@ func (w *window) measureRate(now time.Time) (receivedBytes int64, isActive bool)
 	if err != nil {
 		return 0, false
 	}
-	if delay := w.path.RecordRoundTrip(counters.minRoundTrip); delay < maxHandshakeDelay {
+	if delay := w.path.RecordRoundTrip(counters.minRoundTrip); delay < maxHandshakeDelay || w.isPeer {
 		counters.minRoundTrip -= delay
 	}
 	if receivedBytes = int64(counters.receivedBytes - w.counters.receivedBytes); receivedBytes > 0 {

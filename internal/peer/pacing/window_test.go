@@ -106,3 +106,14 @@ func TestThinLinkAtItsPeakRateCountsABriefDelayAsAQueue(t *testing.T) {
 		require.Less(t, m.link.jitter, queueDelay/3, "windows must not cover the queue like distance")
 	})
 }
+
+func TestOnlyAClientKeepsARoundTripFarAboveThatOfItsHost(t *testing.T) {
+	t.Parallel()
+	const hostRoundTrip, handshakeRoundTrip = time.Millisecond, 5 * maxHandshakeDelay
+	for isPeer, expected := range map[bool]time.Duration{false: handshakeRoundTrip, true: hostRoundTrip} {
+		w := &window{socket: &modelSocket{counters: socketCounters{minRoundTrip: handshakeRoundTrip}}, path: &Path{}, isPeer: isPeer}
+		w.path.RecordRoundTrip(hostRoundTrip)
+		w.measureRate(time.Now())
+		require.Equal(t, expected, w.counters.minRoundTrip)
+	}
+}
