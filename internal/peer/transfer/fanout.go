@@ -180,9 +180,17 @@ func (f *fanout) hasQuorumWithout(excluded *forwarder, condition func(*forwarder
 	return voterCount >= f.request.FollowerQuorum
 }
 
+// hasQuorumIn reports whether a quorum has reached state. A forwarder can fail after hasQuorumWithout has read its state.
+func (f *fanout) hasQuorumIn(state forwarderState) bool {
+	return f.hasQuorumWithout(nil, func(w *forwarder) bool {
+		current := w.getState()
+		return current >= state && current != stateFailed
+	})
+}
+
 // checkQuorum reports whether a quorum has reached state, and fails if none can any more.
 func (f *fanout) checkQuorum(state forwarderState) (isReached bool, err error) {
-	if f.hasQuorumWithout(nil, func(w *forwarder) bool { return w.getState() >= state }) {
+	if f.hasQuorumIn(state) {
 		return true, nil
 	}
 	if f.hasQuorumWithout(nil, func(*forwarder) bool { return true }) {

@@ -248,3 +248,14 @@ func TestReturnedVoterThatStallsDelaysAnUploadBriefly(t *testing.T) {
 		c.requireNothingLeft(t)
 	})
 }
+
+func TestFollowerThatFailsDuringTheCheckIsNoQuorum(t *testing.T) {
+	for range 20_000 {
+		f := &fanout{request: StageRequest{FollowerQuorum: 1}, changed: make(chan struct{}, 1)}
+		f.forwarders = []*forwarder{{fanout: f, isVoter: true}}
+		go f.forwarders[0].fail(api.Refusedf(api.Code_CODE_DISK_FULL, "full"))
+		for range 100 {
+			require.False(t, f.hasQuorumIn(stateSynced))
+		}
+	}
+}
