@@ -35,3 +35,20 @@ Nine nodes and the full load saturate one machine before any fault, so its longe
 do planned reboots stay below 250 ms, does a killed zone stay below 1 s, and which share of the link does a rebuild get?
 
 A second question followed from the first runs: is the wait after a death during a reboot that for missed payloads, and does it fall if background fetches yield the link?
+
+## Results
+
+[The manual](../../docs/performance.md#node-failure) has the table. Three further machines ran `bench --addr`, and a script on each node injected its faults at fixed times.
+
+- **Planned reboots** caused 36,000 leadership transfers and no election. The waits above 250 ms came with transfers, half of them while balancing returned leaderships. A transfer takes about five
+  commits in a row, at a median of 20 ms each. The same machines had longer waits without any fault.
+- **A death during a reboot.** The elections came 0.5 to 2 s after the zone's start. The rest was a few busy groups, which resumed up to 3 s later.
+  - **Wrong guess:** that those groups only waited for missed payloads, on a link that they share with imports. A build whose background fetches paused for 0.5 s
+    before each chunk beside an urgent one gave 3.2 s and over 11 s, against 3.4 and 4.9 s, and was dropped. With a tenth of the imports, the waits were as long.
+  - **Second wrong guess:** that a hot group's entries come one piece of 256 KiB at a time. A local trace had no group with a second full piece, because the load truncates them.
+  - That trace showed pieces waiting for up to 280 ms behind those of other groups. The cause of the remaining seconds is not known; trace one hot group on separate machines next.
+- **A killed zone** left one group without writes for 8 s in one of four kills. A survivor had lost 4 of its 8 cores and was marked as degraded, so it had probably been left out of that group's uploads.
+- **A replaced disk beside unpaced imports** wrote 370 MiB/s, of which the rebuild was a quarter. For 20 s few groups finished, probably because hot groups held the copy budget while they followed their imports.
+  The 2.1 bytes read include the scrub, the load's own reads, and imports that were fetched and truncated meanwhile.
+
+The budget's gain for large groups was not timed: the preload of both such runs missed its start time.
