@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/scheduler"
 	"github.com/milvale/sidelog/internal/storage/sidestore"
 )
@@ -12,29 +13,29 @@ import (
 // reservationTimeout is how long reserved permits are kept for a source that sends no whole chunk.
 const reservationTimeout = 20 * time.Millisecond
 
-// chunkReservation holds the permits of receivedChunks for the next chunks of an urgent fetch, or of a heavy job's upload.
-// The disk frees permits in bursts. A transfer with one waiting request would get one permit
-// of each burst, whatever its weight, and the other uploads all the rest.
+// chunkReservation holds the permits of receivedChunks for the next chunks of an urgent fetch.
+// The disk frees permits in bursts. A fetch with one waiting request would get one permit
+// of each burst, whatever the weight of its class, and the uploads all the others.
 type chunkReservation struct {
 	mutex      sync.Mutex
 	permits    []*scheduler.Permit
 	expiration *time.Timer
 }
 
-// acquireChunkPermit returns the permit of the file's next chunk.
-func (s *Service) acquireChunkPermit(ctx context.Context, owner *claim, sizeBytes int64) (*scheduler.Permit, error) {
-	queue, class, weight, r := s.queues.receivedChunks, owner.getClass(), owner.getWeight(), &owner.reservation
-	newRequest := func(costBytes int64) scheduler.Request { // The chunks of one weight are served in order.
-		return scheduler.Request{Class: class, GroupID: uint64(weight - 1), CostBytes: costBytes, ShareBytes: costBytes / weight}
-	}
-	index, chunkCount := int(owner.chunkCount.Load()), sidestore.CountChunks(owner.sizeBytes)
-	if class != scheduler.ClassQuorum && weight <= startedWeight || index >= chunkCount {
-		return queue.Acquire(ctx, newRequest(sizeBytes))
+// acquireChunkPermit returns the permit of the file's next chunk. payloadInfo is nil for an upload.
+func (s *Service) acquireChunkPermit(ctx context.Context, owner *claim, sizeBytes int64, payloadInfo *pb.PayloadInfo) (*scheduler.Permit, error) {
+	queue, class, r := s.queues.receivedChunks, owner.getClass(), &owner.reservation
+	index := int(owner.chunkCount.Load())
+	if class != scheduler.ClassQuorum || index >= len(payloadInfo.GetChunkChecksums()) {
+		// The chunks of one weight are served in order.
+		weight := owner.getWeight()
+		return queue.Acquire(ctx, scheduler.Request{Class: class, GroupID: uint64(weight - 1), CostBytes: sizeBytes, ShareBytes: sizeBytes / weight})
 	}
 	r.stopExpiration()
 	r.mutex.Lock()
-	for next := index + len(r.permits); next < min(index+windowChunks, chunkCount); next++ {
-		r.permits = append(r.permits, queue.Submit(newRequest(int64(sidestore.GetChunkLength(owner.sizeBytes, next)))))
+	for next := index + len(r.permits); next < min(index+windowChunks, len(payloadInfo.ChunkChecksums)); next++ {
+		costBytes := int64(sidestore.GetChunkLength(int64(payloadInfo.SizeBytes), next))
+		r.permits = append(r.permits, queue.Submit(scheduler.Request{Class: class, CostBytes: costBytes}))
 	}
 	permit := r.permits[0]
 	r.permits = r.permits[1:]

@@ -24,9 +24,8 @@ type claim struct {
 	key   payloadKey
 	// isUpload is false for a fetch, which has its own timeouts and other sources to try.
 	isUpload bool
-	// jobWeight is as in StageRequest. It is set before createFile, which sets sizeBytes.
+	// jobWeight is as in StageRequest. It is set before createFile.
 	jobWeight uint32
-	sizeBytes int64
 	// ctx ends when the claim is released or superseded.
 	ctx      context.Context
 	cancel   context.CancelCauseFunc

@@ -23,7 +23,6 @@ func (s *Service) createFile(owner *claim, sizeBytes int64, class scheduler.Clas
 		Weight:          owner.getWeight(),
 	})
 	if err == nil {
-		owner.sizeBytes = sizeBytes
 		owner.writer.Store(writer)
 	}
 	return err

@@ -143,21 +143,6 @@ func TestUrgentFetchPassesTheUploadsThatWaitForTheDisk(t *testing.T) {
 	})
 }
 
-func TestHeavyUploadPassesTheOthersOnAFollower(t *testing.T) {
-	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
-		data := make([]byte, 48*mib)
-		selectStore3 := func(request *StageRequest) { request.Followers, request.Voters = []uint64{3}, []uint64{3} }
-		c.nodes[3].setFaults(t, onOperation(faultfs.OperationWrite, faultfs.Rule{Delay: 100 * time.Millisecond}))
-		defer c.runUploads(t, 2, 24, data[:2*mib], selectStore3)()
-		advanceTime(200 * time.Millisecond)
-		request, startBytes := c.buildRequest(1, 1, data), c.nodes[3].writeRate.totalBytes.Load()
-		selectStore3(&request)
-		request.JobWeight = 100
-		c.nodes[1].mustStage(t, request)
-		require.Less(t, c.nodes[3].writeRate.totalBytes.Load()-startBytes, int64(3*len(data)/2))
-	})
-}
-
 func TestUrgentFetchDoesNotWaitForTheSourcesReadBuffers(t *testing.T) {
 	runOnMemnet(t, 3, nil, func(t *testing.T, c *testCluster) {
 		payloadInfo := stageWithoutStore3(t, c, 1, make([]byte, 8*mib))

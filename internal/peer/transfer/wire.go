@@ -156,7 +156,7 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 	defer cancel()
 	owner.isReceiving.Store(true)
 	defer owner.isReceiving.Store(false)
-	permit, err := s.acquireChunkPermit(bufferCtx, owner, header.SizeBytes)
+	permit, err := s.acquireChunkPermit(bufferCtx, owner, header.SizeBytes, payloadInfo)
 	if err != nil {
 		return localError{err}
 	}
