@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"github.com/milvale/sidelog/internal/xt"
 	"context"
 	"sync"
 	"time"
@@ -31,7 +32,8 @@ func (i *importer) run(ctx context.Context) {
 	tasks.Go(func() { i.sampleInFlight(ctx) })
 
 	due := i.start.Add(toDuration(i.config.GetSmallOnlySpan().To))
-	for id := uint64(1); SleepUntil(ctx, due); id++ {
+	totalBytes := 0.0
+	for id := uint64(1); SleepUntil(ctx, due) && totalBytes < xt.Get("share", 1e9)*(1<<30); id++ {
 		select {
 		case inFlight <- struct{}{}:
 		case <-ctx.Done():
@@ -41,6 +43,7 @@ func (i *importer) run(ctx context.Context) {
 		if i.config.IsMixed {
 			sizeBytes = drawLogUniform(random, i.config.MinImportBytes, i.config.MaxImportBytes+1)
 		}
+		totalBytes += float64(sizeBytes)
 		payload := &Import{Record: Record{i.config.Seed, groups.drawGroup(random), id, sizeBytes}, importer: i, sentBySecond: map[int]int64{}}
 		tasks.Go(func() {
 			i.send(ctx, payload)
