@@ -43,7 +43,7 @@ const (
 	// transferConnection carries uploads and downloads, apart from the data on their payload connections.
 	transferConnection
 
-	connectionCount = transferConnection + 4
+	connectionCount
 )
 
 // node holds the connections to one address and tracks whether it answers.
@@ -65,7 +65,6 @@ type node struct {
 	// receivedBytes holds the count of each connection's countingConn.
 	receivedBytes [connectionCount]atomic.Int64
 
-	turn atomic.Uint32
 	// answerTime and pingTime are in nanoseconds since creationTime.
 	creationTime time.Time
 	answerTime   atomic.Int64

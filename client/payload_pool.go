@@ -1,7 +1,6 @@
 package client
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -129,7 +128,7 @@ func (n *node) acquirePayloadConn(ctx context.Context, endpointID uint64) *paylo
 	hasOwnDialer := n.sockets[transferConnection] != nil
 	n.mutex.Unlock()
 	// No connection may bypass a dialer in Config.DialOptions.
-	if xt.On("nopc") || endpointID == 0 || !hasOwnDialer {
+	if endpointID == 0 || !hasOwnDialer {
 		return nil
 	}
 	p := &n.payloads

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"bytes"
 	"cmp"
 	"context"
@@ -194,7 +193,7 @@ func (u *upload) stage(ctx context.Context, target *node) (api.Log_UploadClient,
 	if err := u.turn.waitToStage(ctx); err != nil {
 		return nil, nil, err
 	}
-	connection, err := target.getConnection(transferConnection + int(target.turn.Add(1)%uint32(xt.Get("conns", 1))))
+	connection, err := target.getConnection(transferConnection)
 	if err != nil {
 		return nil, nil, err
 	}

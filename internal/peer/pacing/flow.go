@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"context"
 	"net"
 	"net/netip"
@@ -23,7 +22,6 @@ type Flow struct {
 	link        *Link
 	class       atomic.Uint32
 	isReceiving atomic.Bool
-	tuned atomic.Int64
 	// needsSendBuffer is set on a long path until growSendBuffer has succeeded.
 	needsSendBuffer atomic.Bool
 	// window is guarded by link.mutex, and nil if the connection has no TCP socket.
@@ -31,13 +29,15 @@ type Flow struct {
 }
 
 // NewFlow returns a Flow of scheduler.ClassImport, or nil if conn is within this host.
-func (l *Link) NewFlow(conn net.Conn) *Flow {
+func (l *Link) NewFlow(conn net.Conn) *Flow { return l.newFlow(conn, false) }
+
+func (l *Link) newFlow(conn net.Conn, isPeer bool) *Flow {
 	if IsWithinHost(conn) {
 		return nil
 	}
 	flow := &Flow{link: l}
 	if socket := getSocket(conn); socket != nil {
-		flow.window = &window{socket: socket, path: l.paths.get(conn.RemoteAddr())}
+		flow.window = &window{socket: socket, path: l.paths.get(conn.RemoteAddr()), isPeer: isPeer}
 		flow.window.measureRate(time.Now())
 		flow.needsSendBuffer.Store(flow.window.counters.minRoundTrip >= longRoundTrip)
 	}
@@ -73,9 +73,6 @@ func (f *Flow) MarkReceiving() {
 
 // MarkSending lets the connection fill a long path. Writers of bulk data call it before every write.
 func (f *Flow) MarkSending() {
-	if v := int(xt.Get("tune", 0)); f != nil && f.window != nil && int(f.tuned.Swap(int64(v))) != v {
-		f.window.socket.tune(v)
-	}
 	if f != nil && f.needsSendBuffer.Load() && f.window.socket.growSendBuffer() {
 		f.needsSendBuffer.Store(false)
 	}
@@ -90,13 +87,10 @@ func (f *Flow) WaitToSend(ctx context.Context, sizeBytes int) error {
 	return f.link.WaitToSend(ctx, scheduler.ClassRead, sizeBytes)
 }
 
-// PaceConn returns conn with paced reads and writes, or conn itself if it is within this host.
+// PaceConn returns a connection to a peer with paced reads and writes, or conn itself if it is within this host.
 // A write that waits fails when ctx ends.
 func (l *Link) PaceConn(ctx context.Context, conn net.Conn) net.Conn {
-	if flow := l.NewFlow(conn); flow != nil {
-		if flow.window != nil {
-			flow.window.isPeer = true
-		}
+	if flow := l.newFlow(conn, true); flow != nil {
 		return &pacedConn{receivingConn{conn, flow}, ctx}
 	}
 	return conn

@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"time"
 
 	"github.com/milvale/sidelog/internal/scheduler"
@@ -54,12 +53,6 @@ func (l *Link) divideWindowsLocked(now time.Time) (isLimited bool) {
 		return false
 	}
 	limitBytes, pause := l.receives.GetLimit(now)
-	outBytes, _ := l.sends.GetLimit(now)
-	xt.Set("in_kib", float64(limitBytes>>10))
-	xt.Set("out_kib", float64(outBytes>>10))
-	xt.Set("flows", float64(len(l.receivers)))
-	xt.Set("jit_ms", l.jitter.Seconds()*1000)
-	xt.Set("stand_ms", l.getStandingDelayLocked().Seconds()*1000)
 	for flow := range l.receivers {
 		queuedBytes, isFlowLimited := l.setWindowLocked(flow, float64(limitBytes)*flow.getClass().GetWeight()/totalWeight, pause > 0)
 		isLimited = isLimited || isFlowLimited
@@ -75,30 +68,16 @@ func (l *Link) setWindowLocked(flow *Flow, shareBytes float64, isPaused bool) (q
 	// Half a round trip lets the rate grow quickly on a long path.
 	usableBytes := flow.window.bytesPerSecond * max(l.maxDelay, flow.window.counters.minRoundTrip/2).Seconds()
 	queuedBytes = min(shareBytes, max(usableBytes, PacketBytes/2, 2*float64(flow.window.counters.segmentBytes)))
-	if isPaused && !xt.On("plain") {
+	if isPaused {
 		queuedBytes = 0
 	} else if flow.getClass() == scheduler.ClassQuorum {
 		// Small writes wait for this data. The longer queue displaces other connections on the sender's link too.
 		queuedBytes += usableBytes
-	} else if w := flow.window; !w.hadQueue && !xt.On("plain") {
+	} else if w := flow.window; !w.hadQueue {
 		// TCP's slow start doubles the rate in each round trip. BBR takes a window that lags behind for the path's capacity.
 		queuedBytes += 3 * (float64(w.sampleBytes) + w.bytesPerSecond*w.counters.minRoundTrip.Seconds())
 	}
-	if v := xt.Get("eq", 0); v > 0 {
-		rate := convertToRate(l.receivedBytes)
-		if v == 2 {
-			rate = convertToRate(l.peakReceivedBytes)
-		}
-		rate = max(rate, 50e6) / max(float64(len(l.receivers)), xt.Get("minf", 1))
-		d := flow.window.counters.minRoundTrip.Seconds() + 0.001 + l.jitter.Seconds()*xt.Get("j", 1) + l.maxDelay.Seconds()*xt.Get("q", 1)
-		xt.Add("w_n", 1)
-		xt.Add("w_kib", rate*d/1024)
-		flow.window.socket.setWindow(max(64<<10, int(rate*d)))
-	} else if v := xt.Get("rw", 0); v > 0 {
-		flow.window.socket.setWindow(int(v * 1024))
-	} else {
-		flow.window.setSize(queuedBytes, l.jitter)
-	}
+	flow.window.setSize(queuedBytes, l.jitter)
 	return queuedBytes, shareBytes < usableBytes
 }
 

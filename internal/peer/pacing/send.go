@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"context"
 	"slices"
 	"time"
@@ -29,14 +28,6 @@ func (l *Link) WaitToSend(ctx context.Context, class scheduler.Class, sizeBytes 
 }
 
 func (l *Link) waitToSend(ctx context.Context, class scheduler.Class, sizeBytes int, hasWindow bool) error {
-	if xt.On("nosp") {
-		l.mutex.Lock()
-		l.sentBytes, l.lastSendTime = l.sentBytes+float64(sizeBytes), time.Now()
-		l.startTickingLocked()
-		l.mutex.Unlock()
-		return nil
-	}
-	defer xt.In("s_pace")()
 	period := sendPeriod
 	if hasWindow && !l.hadExcessDelay.Load() {
 		period = startupSendPeriod

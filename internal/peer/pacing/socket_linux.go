@@ -53,11 +53,3 @@ func (s tcpSocket) growSendBuffer() (isFinal bool) {
 	})
 	return isFinal
 }
-
-func (s tcpSocket) tune(v int) {
-	_ = s.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_TOS, (v&1)*8)
-		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, []string{"bbr", "cubic"}[v>>1&1])
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, (v>>2&1)*(256<<10))
-	})
-}

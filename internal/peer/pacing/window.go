@@ -1,7 +1,6 @@
 package pacing
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"crypto/tls"
 	"net"
 	"syscall"
@@ -20,7 +19,6 @@ type socket interface {
 	// growSendBuffer raises the limit on the bytes in flight as far as the kernel permits. It returns false and changes nothing until the
 	// kernel has grown the buffer to its own limit: on a slow link, a large buffer would hide a write's progress.
 	growSendBuffer() bool
-	tune(int)
 }
 
 type socketCounters struct {
@@ -44,6 +42,7 @@ type window struct {
 	bytesPerSecond           float64
 	// hadQueue ends the connection's slow start.
 	hadQueue bool
+	// isPeer says that all connections from the remote host have the same path.
 	isPeer bool
 }
 
@@ -66,7 +65,7 @@ func (w *window) measureRate(now time.Time) (receivedBytes int64, isActive bool)
 	if err != nil {
 		return 0, false
 	}
-	if delay := w.path.RecordRoundTrip(counters.minRoundTrip); delay < maxHandshakeDelay || xt.Get("mr", 0) == 1 || xt.On("mr") && w.isPeer {
+	if delay := w.path.RecordRoundTrip(counters.minRoundTrip); delay < maxHandshakeDelay || w.isPeer {
 		counters.minRoundTrip -= delay
 	}
 	if receivedBytes = int64(counters.receivedBytes - w.counters.receivedBytes); receivedBytes > 0 {
@@ -89,12 +88,8 @@ func (w *window) measureRate(now time.Time) (receivedBytes int64, isActive bool)
 // setSize adds half of a short path's round trip for the hosts' own delays. On a long path that would be a queue outside the bound.
 // A sender waits for a timer if a window has no room for a whole segment.
 func (w *window) setSize(queuedBytes float64, jitter time.Duration) {
-	roundTrip := w.counters.minRoundTrip + min(w.counters.minRoundTrip/2, time.Millisecond) + time.Duration(float64(jitter)*xt.Get("j", 1))
-	sizeBytes := queuedBytes*xt.Get("q", 1) + w.bytesPerSecond*roundTrip.Seconds()
+	roundTrip := w.counters.minRoundTrip + min(w.counters.minRoundTrip/2, time.Millisecond) + jitter
+	sizeBytes := queuedBytes + w.bytesPerSecond*roundTrip.Seconds()
 	floorBytes := min(PacketBytes, int(floorBytesPerSecond*w.counters.minRoundTrip.Seconds()))
-	xt.Add("w_n", 1)
-	xt.Add("w_kib", sizeBytes/1024)
-	xt.Add("w_rtt", w.counters.roundTrip.Seconds()*1000)
-	xt.Add("w_min", w.counters.minRoundTrip.Seconds()*1000)
-	w.socket.setWindow(max(int(xt.Get("minw", 0))<<10, w.counters.segmentBytes+4<<10, floorBytes, int(min(sizeBytes, 1<<30))))
+	w.socket.setWindow(max(w.counters.segmentBytes+4<<10, floorBytes, int(min(sizeBytes, 1<<30))))
 }

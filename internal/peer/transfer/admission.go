@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"context"
 	"sync"
 
@@ -126,8 +125,6 @@ func (a *admission) acquire(ctx context.Context) (err error) {
 			a.queues.heavyWaiters.Store(a, nil)
 			defer a.queues.heavyWaiters.Delete(a)
 		}
-		defer xt.In("l_adm")()
-		request.CostBytes = request.CostBytes * 120 / int64(xt.Get("adm", 5))
 		a.permit, err = a.queue.Acquire(ctx, request)
 		a.hasStarted = true
 	}

@@ -7,7 +7,6 @@ package transfer
 // have to wait for that. Above maxLag the forwarder fails, and new uploads omit the follower for exclusionTime.
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"cmp"
 	"context"
 	"fmt"
@@ -227,13 +226,10 @@ func (f *fanout) waitForQuorum(ctx context.Context, state forwarderState) error 
 // waitForSyncs waits for a quorum, and then for each other follower until its straggler deadline. Otherwise
 // each follower could lack one of two payloads, and the group would commit nothing until a fetch ends.
 func (f *fanout) waitForSyncs(ctx context.Context, payload *sidestore.Payload) error {
-	e := xt.In("l_quorum")
-	err := f.waitForQuorum(ctx, stateSynced)
-	if e(); err != nil {
+	if err := f.waitForQuorum(ctx, stateSynced); err != nil {
 		return err
 	}
 	f.recordForwarding(true)
-	defer xt.In("l_last")()
 	f.resendToRecoveredVoters(payload)
 	for quorumTime := time.Now(); ; {
 		var deadline time.Time

@@ -4,7 +4,6 @@ package transfer
 // a claim: createFile, writeChunk for each chunk, and finishFile. claim.release ends all three.
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"context"
 	"fmt"
 
@@ -49,7 +48,6 @@ func (s *Service) writeChunk(ctx context.Context, owner *claim, chunk *sidestore
 	sizeBytes := int64(len(chunk.Bytes()))
 	err := owner.writer.Load().WriteChunk(chunk, func() {
 		s.writeRate.recordWrite(sizeBytes)
-		xt.Add("wr", float64(sizeBytes)/(1<<20))
 		permit.Release()
 		<-owner.pendingWrites
 	})

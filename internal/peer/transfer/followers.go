@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -57,7 +56,6 @@ func (s *Service) checkFollowerSpeed(store uint64) error {
 
 func (s *Service) excludeFollower(store uint64) {
 	if duration := s.followers.get(store).exclude(); duration > 0 {
-		xt.Add("excl", 1)
 		s.logger.Warn("a follower is too slow for uploads and will fetch them later", "peer", s.getNodeName(store), "duration", duration)
 	}
 }

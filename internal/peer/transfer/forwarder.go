@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"context"
 	"errors"
 	"fmt"
@@ -53,7 +52,7 @@ type forwarder struct {
 // start sends payload, or the chunks that the fanout pushes if it is nil. The caller must be a task of the service.
 func (w *forwarder) start(payload *sidestore.Payload) {
 	if payload == nil {
-		w.chunks = make(chan *sidestore.Chunk, int(xt.Get("win", windowChunks)))
+		w.chunks = make(chan *sidestore.Chunk, windowChunks)
 	} else {
 		payload = payload.Pin()
 	}

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"context"
 	"net"
 	"sync"
@@ -61,7 +60,6 @@ func (s *Service) receiveOffer(ctx context.Context, conn net.Conn, offer *pb.Bul
 		return nil, err
 	}
 	defer s.startProgressReports(conn)()
-	defer xt.In("f_all")()
 	payloadInfo, err := s.receiveChunks(owner.ctx, conn, owner)
 	if err != nil {
 		return nil, err

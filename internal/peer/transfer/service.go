@@ -109,7 +109,7 @@ func New(config Config) *Service {
 		readPool:         sidestore.NewChunkPool(peerBytes / 4),
 		quorumReadPool:   sidestore.NewChunkPool(peerBytes / 6),
 		slowPeerReadPool: sidestore.NewChunkPool(peerBytes / 12),
-		queues:           newQueues(config.Scheduler, 120*windowBytes, peerBytes/2),
+		queues:           newQueues(config.Scheduler, windowCount*windowBytes, peerBytes/2),
 		slowUploads: slowUploads{
 			maxCount: int((ingestBytes - windowCount*windowIngestBytes) / sidestore.ChunkBytes), readers: map[*sourceReader]struct{}{},
 		},

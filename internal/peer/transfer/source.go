@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"context"
 	"errors"
 	"io"
@@ -94,7 +93,6 @@ func (r *sourceReader) getSlowChunkTime() time.Duration {
 // waitForChunk fills chunk in another goroutine, because a Read cannot be
 // interrupted. After an error that goroutine may still own r.
 func (r *sourceReader) waitForChunk(ctx context.Context, chunk *sidestore.Chunk) (isSlow bool, err error) {
-	defer xt.In("l_client")()
 	startTime := time.Now()
 	defer func() { r.clientWait += time.Since(startTime) }()
 	slowTimer, idleTimer := time.NewTimer(r.getSlowChunkTime()), time.NewTimer(sourceIdleTimeout)
@@ -146,7 +144,6 @@ func (r *sourceReader) releaseAdmissionIfSlow(waitTime time.Duration) (isSlow bo
 	case !isOverdue && !isStalled && r.service.transport.IsSaturated():
 		return false, nil
 	case slow.add(r):
-		xt.Add("slow", 1)
 		r.admission.release()
 		return true, nil
 	case isOverdue:

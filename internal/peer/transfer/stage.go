@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"context"
 	"io"
 	"slices"
@@ -140,8 +139,6 @@ func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Stage
 	admission := s.queues.newAdmission(request)
 	defer admission.release()
 	key := payloadKey{groupID: request.GroupID, uploadID: string(request.UploadID)}
-	endVOQ := s.acquireVOQ(ctx, request.Followers)
-	defer endVOQ()
 	if err := admission.acquire(ctx); err != nil {
 		return nil, err
 	}
@@ -154,7 +151,6 @@ func (s *Service) stageSource(ctx context.Context, request StageRequest) (*Stage
 		err = context.Cause(owner.ctx)
 	}
 	owner.release()
-	endVOQ()
 	if err != nil {
 		return nil, err
 	}
@@ -172,9 +168,7 @@ func (s *Service) writeUpload(owner *claim, request StageRequest, admission *adm
 	if err := s.createFile(owner, request.SizeBytes, getUploadClass(request.SizeBytes)); err != nil {
 		return nil, err
 	}
-	e := xt.In("l_open")
 	fanout, err := s.openFanout(ctx, request, nil)
-	e()
 	if err != nil {
 		return nil, err
 	}
@@ -195,9 +189,7 @@ func (s *Service) writeUpload(owner *claim, request StageRequest, admission *adm
 	payloadInfo.UploadId = slices.Clone(request.UploadID)
 	fanout.endChunks(payloadInfo)
 	admission.release() // The next upload transfers its chunks during this one's sync.
-	e = xt.In("l_sync")
 	payload, err := owner.finishFile(ctx, payloadInfo)
-	e()
 	if err != nil {
 		return nil, err
 	}
@@ -216,13 +208,8 @@ func (s *Service) copyChunks(ctx context.Context, source *sourceReader, owner *c
 			payloadInfo.Digest = api.SumDigest(hasher)
 			return payloadInfo, nil
 		}
-		e := xt.In("l_disk")
-		xt.Add("led", float64(len(chunk.Bytes()))/(1<<20))
-		err = s.writeChunk(ctx, owner, chunk, nil)
-		if e(); err == nil {
-			e = xt.In("l_push")
+		if err = s.writeChunk(ctx, owner, chunk, nil); err == nil {
 			err = fanout.pushChunk(ctx, chunk)
-			e()
 		}
 		_, _ = hasher.Write(chunk.Bytes()) // It never fails.
 		payloadInfo.SizeBytes += uint64(len(chunk.Bytes()))

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"context"
 	"errors"
 	"fmt"
@@ -157,9 +156,7 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 	defer cancel()
 	owner.isReceiving.Store(true)
 	defer owner.isReceiving.Store(false)
-	e := xt.In("f_permit")
 	permit, err := s.acquireChunkPermit(bufferCtx, owner, header.SizeBytes, payloadInfo)
-	e()
 	if err != nil {
 		return localError{err}
 	}
@@ -172,9 +169,7 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 	if extendsDeadline {
 		conn = &progressConn{Conn: conn}
 	}
-	e = xt.In("f_read")
 	chunk, err := s.receiveChunk(bufferCtx, conn, header)
-	e()
 	if err != nil {
 		return err
 	}
@@ -188,7 +183,6 @@ func (s *Service) storeChunk(ctx context.Context, conn net.Conn, header *pb.Bulk
 	// The chunk's time on the link is no delay of the disk.
 	writeCtx, cancelWrite := context.WithTimeout(ctx, diskTimeout)
 	defer cancelWrite()
-	defer xt.In("f_disk")()
 	if err := s.writeChunk(writeCtx, owner, chunk, permit); err != nil {
 		return localError{err}
 	}

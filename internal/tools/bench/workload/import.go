@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"github.com/milvale/sidelog/internal/xt"
 	"context"
 	"sync"
 	"time"
@@ -32,8 +31,7 @@ func (i *importer) run(ctx context.Context) {
 	tasks.Go(func() { i.sampleInFlight(ctx) })
 
 	due := i.start.Add(toDuration(i.config.GetSmallOnlySpan().To))
-	totalBytes := 0.0
-	for id := uint64(1); SleepUntil(ctx, due) && totalBytes < xt.Get("share", 1e9)*(1<<30); id++ {
+	for id := uint64(1); SleepUntil(ctx, due); id++ {
 		select {
 		case inFlight <- struct{}{}:
 		case <-ctx.Done():
@@ -43,7 +41,6 @@ func (i *importer) run(ctx context.Context) {
 		if i.config.IsMixed {
 			sizeBytes = drawLogUniform(random, i.config.MinImportBytes, i.config.MaxImportBytes+1)
 		}
-		totalBytes += float64(sizeBytes)
 		payload := &Import{Record: Record{i.config.Seed, groups.drawGroup(random), id, sizeBytes}, importer: i, sentBySecond: map[int]int64{}}
 		tasks.Go(func() {
 			i.send(ctx, payload)
