@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -36,10 +37,18 @@ const (
 	format4FixturePath = "testdata/format4.zip"
 	// Three processes at cluster version 4 imported a file, recognized it after a rename, and were killed. The large ballasts are omitted.
 	format4ImportFixturePath = "testdata/format4_import.zip"
+	// The steps of format 3 wrote format5FixturePath at cluster version 5, followed by settings of jobs and placement, and a
+	// maintenance. The nodes have zones and hosts, and node2 has the side directory node2-side, which was at another path.
+	format5FixturePath = "testdata/format5.zip"
 )
 
+// fixtureVersionBase is the first setting version of group ID 2.
+const fixtureVersionBase = 0x3c6ef372fe94f
+
 var (
-	fixturePayload = bytes.Repeat([]byte("sideloaded record "), 60_000)
+	// fixtureAddresses are those of the nodes from format 2 on. They are names on the in-memory network.
+	fixtureAddresses = []string{"127.0.0.1:17420", "127.0.0.1:17421", "127.0.0.1:17422"}
+	fixturePayload   = bytes.Repeat([]byte("sideloaded record "), 60_000)
 	// fixtureRecords are the records of the group "events" of format 1 from offset 2 on.
 	fixtureRecords = [][]byte{[]byte("third of a batch"), fixturePayload, {}, []byte("state"), []byte("in the WAL")}
 )
@@ -54,10 +63,18 @@ func runFixtureCluster(t *testing.T, path string, addresses []string, test func(
 	require.NoError(t, os.CopyFS(root, archive))
 	c := newCluster(t, func(n *testNode) {
 		n.baseFS, n.options.Directory, n.options.Clock = vfs.Default, filepath.Join(root, n.options.Address), &clock.Wall{}
+		if _, err := os.Stat(n.options.Directory + "-side"); err == nil {
+			n.options.SideDirectory = n.options.Directory + "-side"
+		}
 		n.options.Clock.SetOffset(time.Until(archive.File[0].Modified))
 		n.options.Address = addresses[len(n.cluster.nodes)]
 		n.options.Dial = n.cluster.network.NewDialer(n.options.Address)
 	})
+	for _, n := range c.nodes {
+		if n.options.SideDirectory != "" {
+			n.start() // It records the side directory's new path, which Fsck needs.
+		}
+	}
 	c.requireCleanStop()
 	c.startNodes()
 	cluster, stopPlacement := c.startPlacement(addresses)
@@ -130,8 +147,7 @@ func TestFormat1Fixture(t *testing.T) {
 }
 
 func TestFormat2Fixture(t *testing.T) {
-	// The addresses are names on the in-memory network.
-	runFixtureCluster(t, format2FixturePath, []string{"127.0.0.1:17420", "127.0.0.1:17421", "127.0.0.1:17422"}, func(c *testCluster, cluster *placement.Service) {
+	runFixtureCluster(t, format2FixturePath, fixtureAddresses, func(c *testCluster, cluster *placement.Service) {
 		records := [][]byte{[]byte("rewritten"), fixturePayload, {}, []byte("state"), []byte("after the checkpoint")}
 		checkFixtureGroups(t, c, records, 42, nil)
 		events, files, lines := testGroup{c, 2}, testGroup{c, 5}, testGroup{c, 6}
@@ -153,12 +169,29 @@ func TestFormat2Fixture(t *testing.T) {
 func TestFormat3Fixture(t *testing.T) { checkFixtureWithFileIDs(t, format3FixturePath, nil) }
 
 func TestFormat4Fixture(t *testing.T) {
-	const versionBase = 0x3c6ef372fe94f // of group ID 2
-	checkFixtureWithFileIDs(t, format4FixturePath, new(uint64(versionBase+2)))
+	checkFixtureWithFileIDs(t, format4FixturePath, new(uint64(fixtureVersionBase+2)))
+}
+
+func TestFormat5Fixture(t *testing.T) {
+	checkFixtureWithFileIDs(t, format5FixturePath, new(uint64(fixtureVersionBase+2)))
+	runFixtureCluster(t, format5FixturePath, fixtureAddresses, func(c *testCluster, cluster *placement.Service) {
+		require.Len(t, c.nodes[2].listSideFiles(), 2)
+		_, status := testGroup{c, 5}.findLeader()
+		require.Equal(t, api.Placement_PLACEMENT_MANUAL, status.Placement)
+		require.EventuallyWithT(t, func(check *assert.CollectT) {
+			jobs, err := cluster.ListJobs(t.Context(), &api.ListJobsRequest{})
+			require.NoError(check, err)
+			var settings []string
+			for _, job := range jobs.Jobs {
+				settings = append(settings, fmt.Sprint(job.JobId, " ", job.State.Label(), " ", job.Weight, " ", job.MaxBytesPerSecond))
+			}
+			require.Subset(check, settings, []string{"backfill paused 3 1048576", "obsolete cancelled 1 0"})
+		}, time.Minute, 10*time.Millisecond)
+	})
 }
 
 func TestFormat4ImportFixture(t *testing.T) {
-	runFixtureCluster(t, format4ImportFixturePath, []string{"127.0.0.1:17420", "127.0.0.1:17421", "127.0.0.1:17422"}, func(c *testCluster, _ *placement.Service) {
+	runFixtureCluster(t, format4ImportFixturePath, fixtureAddresses, func(c *testCluster, _ *placement.Service) {
 		files := testGroup{c, 2}
 		files.requireRecordsOnAll(0, []byte("small"))
 		// The records of the file's last location are no candidates.
@@ -176,7 +209,7 @@ func TestFormat4ImportFixture(t *testing.T) {
 }
 
 func checkFixtureWithFileIDs(t *testing.T, path string, settingVersion *uint64) {
-	runFixtureCluster(t, path, []string{"127.0.0.1:17420", "127.0.0.1:17421", "127.0.0.1:17422"}, func(c *testCluster, cluster *placement.Service) {
+	runFixtureCluster(t, path, fixtureAddresses, func(c *testCluster, cluster *placement.Service) {
 		records := [][]byte{[]byte("checkpointed"), fixturePayload, {}, []byte("state"), []byte("after the checkpoint")}
 		checkFixtureGroups(t, c, records, 45, settingVersion)
 		events, files, lines := testGroup{c, 2}, testGroup{c, 5}, testGroup{c, 6}
