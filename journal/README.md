@@ -102,6 +102,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [Peer transport](design/peer-transport.md)
 - [Payload transfer](design/payload-transfer.md)
 - [Payload connections, long paths and the slowest follower](design/payload-connections.md)
+- [Imports on separate machines, urgent jobs and CPU time](design/imports-on-separate-machines.md)
 - [Transfers: the ceiling, quorums, slow clients and slow followers](design/transfer-isolation.md)
 - [Pacing the link](design/link-pacing.md)
 - [Windows on idle, noisy and long links](design/link-windows.md)

@@ -32,7 +32,7 @@ Three later runs on a quiet machine (2fcfed8b) had `bench` as the backfill, with
 |---|---|---|---|
 | 1.1, 1.1, 1.3 | 2.5, 3.0, 2.9 | 4.5, 6.3, 5.5 | 10.9, 10.7, 6.1 |
 
-So the target of 3 s holds only at the backfill's start. The cause was not found. A leader admits five large uploads and preempts none, so an urgent file may wait for one of the backfill to end, which the urgent files themselves slow down.
+So the target of 3 s holds only at the backfill's start. The cause was not found. A leader admits five large uploads and preempts none, so an urgent file may wait for one of the backfill to end, which the urgent files themselves slow down. A [later trace](imports-on-separate-machines.md#an-urgent-job-beside-a-backfill) confirmed that.
 
 ## Where the settings live
 

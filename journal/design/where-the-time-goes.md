@@ -76,6 +76,8 @@ Computing and disks are not the limit at this size: hashing takes 0.1% of an upl
 Wrong guess: that a window of 1.5 times the earlier run's duration would be enough.
 A repetition should run until the job ends.
 
+A later table for [30 machines](imports-on-separate-machines.md#where-the-time-goes) has a job that ran to its end.
+
 ## Three nodes on one disk
 
 The main job at commit e49ae43c, on an otherwise idle VM with 32 cores: three windows of 60 s that alternate with a8ff57eb ([all loads](../../docs/performance.md#main-job)).
