@@ -40,3 +40,7 @@ An interrupted move starts again from the first file. Skipping files of the righ
 A review on real processes found that a copy of the data directory, started with a side directory of its own, moved the original's files away, even if the
 start was then refused as older. The source now stays if the main store is lost, has another origin or is behind the owner file, or if the target has an owner file.
 The origin alone is not enough, because a refused start records the new one. A current disk image with an empty target still moves the files.
+
+## Not measured
+
+The gain has not been timed: neither on a real second device, nor with the log on tmpfs as an upper bound (`bench --dir /dev/shm --side-dir DIR`).
