@@ -32,12 +32,18 @@ func (l *Log) ScrubInterleaved(pace func(sizeBytes int) error, visit func(groupI
 			interleaved = append(interleaved, s)
 			continue
 		}
-		disk.DropPageCache(l.config.FS, s.path)
+		l.evictSegment(s)
 		if err := pace(pageBytes); err != nil {
 			return err
 		}
 	}
 	return l.scrubSegments(interleaved, pace, visit)
+}
+
+// evictSegment precedes a check of s. A cached page would hide damage on the device, and an open handle the loss of the file.
+func (l *Log) evictSegment(s *segment) {
+	l.handles.evict(s.number)
+	disk.DropPageCache(l.config.FS, s.path)
 }
 
 // ScrubBatch is scrubSegments for the last minBytes of the segments whose numbers are below endNumber. It returns the endNumber of the
@@ -110,8 +116,7 @@ func (c *scrub) scanSegment(s *segment) error {
 	addInvalidRange := func(end int64) { c.invalid[s.number] = append(c.invalid[s.number], byteRange{validEnd, end}) }
 	// Only the index tells a damaged last transaction from unused space.
 	defer addInvalidRange(end)
-	// A cached page would hide damage on the device until its eviction.
-	disk.DropPageCache(l.config.FS, s.path)
+	l.evictSegment(s)
 	// The kernel's read-ahead would create large folios where transactions are yet to be written, in the active
 	// segment or one that is recycled meanwhile. Each transaction would dirty a whole one. Prefetch creates single pages.
 	opened, err := openSegment(l.config.FS, s, vfs.RandomReadsOption)

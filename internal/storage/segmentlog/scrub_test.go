@@ -38,6 +38,17 @@ func TestScrubInterleavedSkipsSortedSegments(t *testing.T) {
 	})
 }
 
+// An open handle still reads a file that was deleted.
+func TestReadAfterScrubInterleavedFindsADeletedSegment(t *testing.T) {
+	l := startTestLog(t)
+	l.commitTransactions(2 * transactionsPerSegment)
+	l.writeCheckpoint()
+	require.NoError(t, l.compareGroup(1, 1))
+	require.NoError(t, l.fs.Remove(l.listSegmentPaths()[0]))
+	l.measureInterleavedScrub()
+	require.ErrorContains(t, l.compareGroup(1, 1), "is damaged")
+}
+
 func TestScrubFindsTheEntriesOfInvalidTransactions(t *testing.T) {
 	const lastIndex = 3*transactionsPerSegment + 2
 	l := startTestLog(t)
