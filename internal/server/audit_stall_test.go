@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/slow"
@@ -62,6 +63,18 @@ func TestStalledLogDelaysOneLineAndCountsTheDroppedOnes(t *testing.T) {
 		slog.New(guard).Info("line")
 		require.Equal(t, maxPendingLineCount+1, strings.Count(output.String(), "msg=line"))
 		require.Contains(t, output.String(), "lines=7")
+	})
+}
+
+func TestBurstOfLinesIsNotDroppedWhileTheLogIsRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		write := logWriter(func(line []byte) (int, error) { time.Sleep(logTimeout / 2); return len(line), nil })
+		guard := logGuard{unlockedHandler{slog.DiscardHandler, write}, &logBacklog{}}
+		var requests errgroup.Group
+		for range 2 * maxPendingLineCount {
+			requests.Go(func() error { return guard.writeRecord(slog.Record{Message: "audit"}, logTimeout) })
+		}
+		require.NoError(t, requests.Wait())
 	})
 }
 

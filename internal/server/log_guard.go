@@ -15,7 +15,7 @@ const (
 	logTimeout = 500 * time.Millisecond
 	// logStallDuration is how long a line must be overdue before the node hands its leaderships over.
 	logStallDuration = 2 * time.Second
-	// maxPendingLineCount bounds the lines that wait for a stalled log.
+	// maxPendingLineCount bounds the lines that wait for a stalled log. Without an overdue line, the waiting writers bound them.
 	maxPendingLineCount = 4096
 )
 
@@ -55,7 +55,7 @@ func (g logGuard) Handle(_ context.Context, record slog.Record) error {
 // writeRecord returns errLogStalled unless the write has ended within timeout, which includes the age of an overdue line.
 // The line is then written later, or dropped.
 func (g logGuard) writeRecord(record slog.Record, timeout time.Duration) error {
-	if g.pendingCount.Load() >= maxPendingLineCount {
+	if g.overdueTime.Load() != nil && g.pendingCount.Load() >= maxPendingLineCount {
 		g.droppedCount.Add(1)
 		return errLogStalled
 	}
