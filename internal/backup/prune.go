@@ -225,11 +225,16 @@ func (p *pruner) addReferences(generation *backuppb.Generation) {
 			continue
 		}
 		needed.offsetRanges[[2]uint64{saved.Status.GetFirstOffset(), saved.Status.GetNextOffset()}] = true
+		addFile := func(digest []byte, suffix string) {
+			if findPackedFile(saved, digest) == nil {
+				needed.fileNames[formatDataFileName(digest, suffix)] = true
+			}
+		}
 		for _, segment := range saved.Segments {
-			needed.fileNames[formatDataFileName(segment.Digest, segmentSuffix)] = true
+			addFile(segment.Digest, segmentSuffix)
 		}
 		for _, digest := range saved.KeyFiles {
-			needed.fileNames[formatDataFileName(digest, keyFileSuffix)] = true
+			addFile(digest, keyFileSuffix)
 		}
 	}
 }

@@ -36,13 +36,17 @@ func TestBackupCommandsOfThePreviousRelease(t *testing.T) {
 	})
 	directory := t.TempDir()
 	previous.Run("backup", directory)
-	current.Run("backup", directory)
+	previous.Run("restore", directory, "--as", "previous-copy")
+	current.Run("backup", directory, "g")
 	previous.RequireFailure("a later release wrote it", "restore", directory, "--as", "copy")
 	previous.RequireFailure("nothing was removed", "generation", "prune", directory, "--keep-last", "1")
 	current.Run("generation", "prune", directory, "--keep-last", "1")
+	require.Empty(t, clitest.ListFiles(t, directory, "*/*/*.records"), "the files that a pack has replaced")
 	current.Run("restore", directory, "--as", "copy")
-	require.Equal(t, "saved\n", current.Run("read", "copy"))
-	require.EqualValues(t, 2, current.GetGroupStatus("copy").Cursors[0].Offset)
+	for _, name := range []string{"previous-copy", "copy"} {
+		require.Equal(t, "saved\n", current.Run("read", name))
+		require.EqualValues(t, 2, current.GetGroupStatus(name).Cursors[0].Offset)
+	}
 }
 
 func TestPreviousReleaseRestoresABackupOfItsClusterVersion(t *testing.T) {
