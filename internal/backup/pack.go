@@ -108,16 +108,14 @@ func (w *packWriter) addFile(previous *backuppb.GroupCopy, digest, content []byt
 		return packed, nil
 	}
 	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	packed := &backuppb.PackedFile{Digest: digest, PackId: w.packID, OffsetBytes: uint32(len(w.content)), SizeBytes: uint32(len(content))}
 	w.content = append(w.content, content...)
-	w.mutex.Unlock()
-	return packed, w.writePack(maxPackBytes)
+	return packed, w.writePackLocked(maxPackBytes)
 }
 
-// writePack writes the current pack if it has at least minBytes. Other groups fill the next one meanwhile.
-func (w *packWriter) writePack(minBytes int) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
+// writePackLocked writes the current pack if it has at least minBytes. It releases mutex meanwhile, so that other groups fill the next one.
+func (w *packWriter) writePackLocked(minBytes int) error {
 	if packID, content := w.packID, w.content; len(content) >= minBytes {
 		w.packID, w.content = rand.Uint64(), nil
 		w.mutex.Unlock()
@@ -130,7 +128,9 @@ func (w *packWriter) writePack(minBytes int) error {
 
 // finish makes every added file durable (I1). It must follow all calls of addFile.
 func (w *packWriter) finish() error {
-	if err := w.writePack(1); err != nil {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err := w.writePackLocked(1); err != nil {
 		return err
 	}
 	return w.directory.syncDirectory(w.directory.getDataPath(packGroupID))
