@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -44,11 +43,10 @@ type StageRequest struct {
 // Writer stages one payload: it writes it to a temporary file, which Link later renames. One goroutine at a time calls WriteChunk and then
 // Finish; any goroutine may call Abort and SetClass.
 type Writer struct {
-	store     *Store
-	key       uploadKey
-	request   StageRequest
-	startTime time.Time
-	class     atomic.Uint32
+	store   *Store
+	key     uploadKey
+	request StageRequest
+	class   atomic.Uint32
 	// replacedBytes is the charge of the damaged payload that the file replaces, or 0.
 	replacedBytes int64
 	// usesQuorumReserve means that the payload was staged during LendQuorumReserve.
@@ -98,7 +96,6 @@ func (s *Store) Stage(request StageRequest) (*Writer, error) {
 		store:         s,
 		key:           uploadKey{request.GroupID, string(request.UploadID)},
 		request:       request,
-		startTime:     time.Now(),
 		signal:        make(chan struct{}, 1),
 		reservedBytes: s.computeInitialReservation(request),
 	}
