@@ -52,7 +52,7 @@ so no run says anything about the latency bound. One series, with the disk's rat
 | That, with 12 admissions and 16 chunks | 211@74 |
 | Fixed windows of 192 KiB; with 12 admissions and 16 chunks | 196@86; 200@101 |
 
-Its replica lag had a p99 of 14 s, and one node was marked as degraded. I did not trace that lag. Windows of 60 s followed in this order, the new binary with the traces and the peers' minimum:
+Its replica lag had a p99 of 14 s. Those leaders excluded no follower, but two nodes were marked as degraded, and uploads omit such a node. I did not trace the lag to them. Windows of 60 s followed in this order, the new binary with the traces and the peers' minimum:
 
 | | a8ff57eb | New | a8ff57eb | New |
 |---|---|---|---|---|
