@@ -51,4 +51,13 @@ A second question followed from the first runs: is the wait after a death during
 - **A replaced disk beside unpaced imports** wrote 370 MiB/s, of which the rebuild was a quarter. For 20 s few groups finished, probably because hot groups held the copy budget while they followed their imports.
   The 2.1 bytes read include the scrub, the load's own reads, and imports that were fetched and truncated meanwhile.
 
-The budget's gain for large groups was not timed: the preload of both such runs missed its start time.
+## Large groups
+
+Does the change speed up the rebuild of groups of 400 MiB? Six machines with 4 cores, 5,000 small writes/s and a replaced disk with 1.6 to 2.3 GiB, in three alternating rounds:
+
+| Commit | MiB/s | Bytes read per byte restored | p99 during the rebuild, ms | p99 before it, ms |
+|---|---|---|---|---|
+| The parent of 26eadf33 | 110, 180, 183 | 4.3, 4.4, 4.2 | 122, 55, 71 | 34, 28, 43 |
+| 26eadf33 | 218, 182, 371 | 1.2, 1.2, 1.2 | 25, 64, 18 | 26, 56, 71 |
+
+That commit has both the budget and the omitted check, so these runs do not separate them. The ranges of the rates touch.
