@@ -57,6 +57,13 @@ func WriteBack(file vfs.File, offset, lengthBytes int64) error {
 	return err
 }
 
+// startWriteBack sends dirty pages to the device. It does not wait, so it leaves a write error to the next sync.
+func startWriteBack(file vfs.File, offset, lengthBytes int64) {
+	_ = runSystemCall("sync_file_range", file, func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, offset, lengthBytes, unix.SYNC_FILE_RANGE_WRITE)
+	})
+}
+
 // ReadCached fills buffer from the page cache, or fails without waiting for the device.
 func ReadCached(file vfs.File, buffer []byte, offset int64) error {
 	return runSystemCall("preadv2", file, func(descriptor int) error {

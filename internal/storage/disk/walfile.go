@@ -1,6 +1,10 @@
 package disk
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 const (
 	// walExtensionBytes is how far a WAL is filled with zeros beyond its last record.
@@ -9,6 +13,8 @@ const (
 	zeroWriteBytes = 4 << 10
 	// walBlockBytes is the largest write of Pebble's log writer.
 	walBlockBytes = 32 << 10
+	// The device writes each walStepBytes of a large write while the next are copied to the page cache.
+	walStepBytes = 512 << 10
 )
 
 // walFile extends a WAL in steps, so that most syncs only overwrite. A sync that
@@ -33,14 +39,21 @@ func wrapWAL(file vfs.File, category vfs.DiskWriteCategory, hasRoom func() bool)
 	return &walFile{File: file, sizeBytes: info.Size(), hasRoom: hasRoom}
 }
 
-func (f *walFile) Write(data []byte) (int, error) {
-	count, err := f.File.Write(data)
-	f.offsetBytes += int64(count)
+func (f *walFile) Write(data []byte) (count int, err error) {
+	for step := range slices.Chunk(data, walStepBytes) {
+		if count > 0 {
+			startWriteBack(f.File, f.offsetBytes-walStepBytes, walStepBytes)
+		}
+		stepCount, err := f.File.Write(step)
+		if count, f.offsetBytes = count+stepCount, f.offsetBytes+int64(stepCount); err != nil {
+			return count, err
+		}
+	}
 	// Syncs of whole blocks gain too little to write their bytes twice.
-	if err == nil && f.offsetBytes > f.sizeBytes && count < walBlockBytes/2 && f.hasRoom() {
+	if f.offsetBytes > f.sizeBytes && count < walBlockBytes/2 && f.hasRoom() {
 		f.extend()
 	}
-	return count, err
+	return count, nil
 }
 
 // extend ignores a failed write: no record is affected, and a lasting cause fails the next Write or sync.

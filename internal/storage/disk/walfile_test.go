@@ -28,8 +28,13 @@ func TestWALGrowsInStepsAndKeepsItsRecords(t *testing.T) {
 			require.NoError(t, err)
 			sizes[info.Size()] = true
 		}
-		require.NoError(t, file.Close())
 		require.Len(t, sizes, len(expected)/walExtensionBytes+1)
+		large := bytes.Repeat([]byte("large record"), walStepBytes/5)
+		count, err := file.Write(large)
+		require.NoError(t, err)
+		require.Equal(t, len(large), count)
+		expected = append(expected, large...)
+		require.NoError(t, file.Close())
 
 		reader, err := fs.Open(path)
 		require.NoError(t, err)
