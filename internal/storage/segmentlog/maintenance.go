@@ -12,8 +12,10 @@ const (
 	maintenanceInterval = time.Second
 	// Garbage must last from one round to the next before it causes a rewrite,
 	// since the other entries of its segment are often dropped soon afterwards.
-	roundInterval    = 8 * time.Second
-	maxRecycledCount = 4
+	roundInterval = 8 * time.Second
+	// A checkpoint and a rewrite free up to maxRecycledCount segments at once. More than
+	// checkpointSegmentCount are kept only within 1/recycleSpaceDivisor of the available bytes.
+	maxRecycledCount, recycleSpaceDivisor = checkpointSegmentCount + maxVictimCount, 32
 	// The delay after a failed rewrite of a segment doubles up to maxFailureDelay.
 	maxFailureDelay = 16 * time.Second
 )
@@ -65,7 +67,7 @@ func (l *Log) Checkpoint(ctx context.Context) error {
 		if err := l.writeCheckpoint(); err != nil {
 			return err
 		}
-		return l.freeSegments(maxRecycledCount)
+		return l.freeSegments(l.getMaxRecycledCount())
 	})
 }
 
@@ -144,7 +146,7 @@ func (l *Log) checkpointIfDue(ctx context.Context, isForced bool) (policy, error
 	p.defersCostlyRewrites = !isRound && time.Since(m.dropTime) < roundInterval
 	p.isIdle = isRound && sequence == m.roundSequence
 	if !isForced && !p.IsShort && !p.isIdle {
-		p.recycledCount = min(maxRecycledCount, max(m.recycledCount, startedCount-m.roundStartedCount))
+		p.recycledCount = min(l.getMaxRecycledCount(), max(m.recycledCount, startedCount-m.roundStartedCount))
 	}
 	// On a full disk, a checkpoint or a commit may wait for the space that is already obsolete.
 	if p.IsShort {
@@ -174,6 +176,10 @@ func (l *Log) checkpointIfDue(ctx context.Context, isForced bool) (policy, error
 		l.mutex.Unlock()
 	}
 	return p, nil
+}
+
+func (l *Log) getMaxRecycledCount() int {
+	return int(min(max(l.config.GetSpace().AvailableBytes/recycleSpaceDivisor/l.config.SegmentBytes, checkpointSegmentCount), maxRecycledCount))
 }
 
 // getMinGarbageBytes returns the amount of garbage below which no rewrite starts.

@@ -35,7 +35,7 @@ func (r *rewrite) copyBesideCheckpoints(ctx context.Context, victims []*segment)
 		l.mutex.Unlock()
 		if err = l.config.GetFailure(); isDue && err == nil {
 			if err = l.writeCheckpoint(); err == nil {
-				_ = l.freeSegments(maxRecycledCount) // maintain tries again.
+				_ = l.freeSegments(l.getMaxRecycledCount()) // maintain tries again.
 			}
 		}
 	}
