@@ -183,7 +183,6 @@ func (m model) newNode(startTime time.Time, random *rand.Rand) (queue *Queue, st
 		select {
 		case <-durable:
 		default:
-			disk.WaitForTick()
 			writeCount := len(waiting)
 			disk.BeginCommit()
 			syncLog()
