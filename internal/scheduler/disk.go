@@ -1,55 +1,75 @@
 package scheduler
 
-import "time"
+import (
+	"math"
+	"time"
 
-const (
-	// A commit stops bulk I/O until passCount times its drain has passed after that drain, and for at least minPauseShare of the target.
-	passCount, minPauseShare = 3, 0.28
-	// Commits that take slowSyncShare of the target on an empty queue stop nothing, since that would
-	// idle the disk. From probedSyncShare on, probes verify the baseline before it gets there.
-	probedSyncShare, slowSyncShare = 0.12, 0.2
-	// The bound stays between minBoundBytes and maxBoundBytes. defaultBoundBytes applies without small writes.
-	minBoundBytes, initialBoundBytes, defaultBoundBytes, maxBoundBytes = 512 << 10, 2 << 20, 4 << 20, 16 << 20
-	// The bound grows by boundGrowth bytes per second, and falls by boundDecrease of itself after a
-	// commit whose first write has waited for slowWaitShare of the allowed time.
-	boundGrowth, boundDecrease, slowWaitShare = 2 << 20, 0.4, 0.55
-	// initialCommitRate is assumed until commits have carried bulk writes, in bytes per second.
-	initialCommitRate = 300 << 20
-	// baselineRiseTime is the time constant of the baseline's rise, which takes over a probePeriod from probedSyncShare to slowSyncShare.
-	baselineRiseTime = 6 * time.Second
-	// A commit that starts within maxCommitGap of the previous one has writes that arrived during that one.
-	maxCommitGap = 1500 * time.Microsecond
+	"github.com/milvale/sidelog/internal/wakeup"
 )
 
-// Disk is the Queue of a disk, on which commits and bulk I/O take turns.
+const (
+	// periodShare is the tick period as a part of the target. There are no ticks if the allowed wait is under minTickWaitShare of the target.
+	periodShare, minTickWaitShare = 0.4, 0.6
+	// maxPeriod applies to high targets. A longer period would gain little bulk I/O, and limit the bytes that commits carry.
+	maxPeriod = 16 * time.Millisecond
+	// drainAllowance is how long after a tick bulk requests should end. The commit's transaction is encoded and written meanwhile.
+	drainAllowance = 1500 * time.Microsecond
+	// A commit stops bulk I/O for basePausePeriods after its drain, and longer while Disk.pauseCredit lasts. That grows
+	// by the elapsed time divided by pauseCreditDivisor, up to maxPauseCreditPeriods.
+	basePausePeriods, pauseCreditDivisor, maxPauseCreditPeriods = 0.7, 32, 4
+	// For stallTimeout after the device has stalled a request, a commit stops bulk I/O for maxPause.
+	stallTimeout, maxPause = 250 * time.Millisecond, 100 * time.Millisecond
+	// The disk counts as saturated for saturationTimeout after the bound or the rate limit has held a request back.
+	saturationTimeout = 60 * time.Millisecond
+	// The bound is boundShare of the target divided by Disk.saturatedDelay, in steps of boundStepBytes.
+	boundShare, boundStepBytes, maxBoundStepCount = 0.18, 1 << 20, 8
+	// defaultBoundBytes applies without small writes.
+	defaultBoundBytes = 4 << 20
+	// initialCommitRate is assumed until commits have carried bulk writes, in bytes per second.
+	initialCommitRate = 300 << 20
+	// The baseline rises by at most the elapsed time divided by baselineRiseDivisor.
+	baselineRiseDivisor = 256
+)
+
+// Disk is the Queue of a disk, whose time it divides between commits and bulk I/O.
 //
-// A commit passes the device's FIFO queue about six times, so it is fast only if that queue stays empty, while bulk I/O
-// needs a deep one. So no bulk request starts during a commit, and its end refills the queue up to the bound. The next
-// commit waits only for the drain: the end of the requests that were in flight at its start. On a shared disk
-// it also meets one refill of each other node. The bound thus sets both the throughput and the wait of a write.
+// A commit passes the device's FIFO queue about six times, so it is fast only if that queue is empty, while bulk I/O
+// needs a deep one. So no bulk request starts during a commit, and on a saturated disk commits start only at
+// ticks. Those are multiples of the period on the wall clock, so nodes that share a disk commit together.
+// A commit then waits only for the drain: the end of the requests that were in flight at its start.
+// A request that would still run after the tick waits for that commit, which keeps the drain short on a slow device too.
 //
-// The bound always admits one request. If writes stay late even so, the rateLimiter takes over.
+// Slow commits lower the bound to one request at most, and long pauses take only a small share of the time.
+// So a busy host cannot starve bulk I/O. Only a throughput quota needs more, which is the job of the rateLimiter.
 type Disk struct {
 	*Queue
+	period time.Duration
 
 	// Queue.mutex guards the rest.
 	isCommitting bool
 	// These describe the last commit: the earliest arrival of its writes, its start, the end of its drain, and its end.
 	arrivalTime, commitStartTime, drainEndTime, commitEndTime time.Time
-	// runningBytes is the cost of the permits without Request.IsCommit, and boundBytes its limit beside small writes.
+	// tickTime is the start of the next commit, or zero if that needs no tick. Requests wait for it until holdEndTime.
+	tickTime, holdEndTime time.Time
+	// saturationTime is the last time that the bound or the rate limit held a request back.
+	saturationTime time.Time
+	// runningBytes is the cost of the permits without Request.IsCommit. hasRefilled says that one was granted since the last commit.
 	runningBytes int64
-	boundBytes   float64
-	// isBoundReached says that the bound has held a request back since the last commit.
-	isBoundReached bool
+	hasRefilled  bool
+	// pauseCredit lets a rare slow commit stop bulk I/O for longer. On a shared disk, the requests
+	// of a node that has resumed keep the other nodes' commits slow, and theirs its own.
+	pauseCredit time.Duration
+	// stallTime is the end of the last request that took far longer than usual. It tells a slow device from a slow sync.
+	stallTime time.Time
 	// commitRate is the bytes per second at which commits carry bulk writes.
 	commitRate float64
 	// bulkCommitTime is when the next commit may carry bulk writes.
 	bulkCommitTime time.Time
-	// baseline follows the shortest recent commit, and so estimates the duration of one on an empty queue.
-	baseline time.Duration
-	// meanCommit is a moving average of the commits' durations, and addedDelay one of the part that bulk I/O causes.
-	meanCommit, addedDelay time.Duration
-	// otherDelay is the part of a small write's latency that is not spent on the disk, such as a round trip.
+	// baseline follows the shortest recent commit without its drain, and so estimates the duration of one on an empty queue.
+	baseline, meanCommit time.Duration
+	// saturatedDelay is the mean excess over the baseline of the commits on a saturated disk.
+	saturatedDelay time.Duration
+	// otherDelay is the part of a small write's latency that is neither a tick nor a commit, such as a round trip.
 	otherDelay     time.Duration
 	otherDelayTime time.Time
 	writeCursor    histogram
@@ -58,26 +78,44 @@ type Disk struct {
 
 // NewDisk returns the resource "disk".
 func (s *Scheduler) NewDisk() *Disk {
-	d := &Disk{Queue: s.NewQueue(Resource{Name: "disk"}), boundBytes: initialBoundBytes, commitRate: initialCommitRate}
+	d := &Disk{
+		Queue: s.NewQueue(Resource{Name: "disk"}), period: min(s.getShare(periodShare), maxPeriod),
+		saturatedDelay: s.getShare(boundShare / 2), commitRate: initialCommitRate,
+	}
 	d.disk = d
 	s.AddResource("disk", d.GetStats)
 	return d
 }
 
-// BeginCommit stops granting permits until EndCommit. It resumes earlier if the queue does not explain the commit's
-// duration, so bulk I/O continues beside a stalled sync, and beside a commit that waits for the space which it frees (I15).
+// WaitForTick returns when a commit of the caller's pending writes may start: at once, unless bulk I/O is saturating the disk.
+func (d *Disk) WaitForTick() {
+	d.mutex.Lock()
+	now := time.Now()
+	if d.arrivalTime = now; now.Sub(d.commitEndTime) < drainAllowance {
+		d.arrivalTime = d.commitStartTime
+	}
+	d.tickTime = d.computeTickLocked(now)
+	d.holdEndTime = d.tickTime.Add(drainAllowance)
+	delay := d.tickTime.Sub(now)
+	d.mutex.Unlock()
+	time.Sleep(delay)
+}
+
+// BeginCommit stops granting permits until EndCommit. It resumes after a pause of at most maxPause, so that
+// bulk I/O continues beside a stalled sync, and beside a commit that waits for the space which it frees (I15).
 func (d *Disk) BeginCommit() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	now := time.Now()
-	if d.arrivalTime = now; now.Sub(d.commitEndTime) < maxCommitGap {
-		d.arrivalTime = d.commitStartTime
+	d.pauseCredit = min(d.pauseCredit+min(now.Sub(d.commitStartTime), controlInterval)/pauseCreditDivisor, maxPauseCreditPeriods*d.period)
+	if d.arrivalTime.Before(d.commitStartTime) || d.arrivalTime.IsZero() { // The caller did not wait for a tick.
+		d.arrivalTime = now
 	}
 	d.isCommitting, d.commitStartTime, d.drainEndTime = true, now, now
 }
 
 // EndCommit follows a commit's last sync. A second call does nothing.
-// It grants the waiting requests before it returns, so back-to-back commits cannot starve bulk I/O.
+// It grants a waiting request before it returns, so back-to-back commits cannot starve bulk I/O.
 func (d *Disk) EndCommit() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -86,7 +124,9 @@ func (d *Disk) EndCommit() {
 	}
 	now := time.Now()
 	d.recordCommitLocked(now)
-	d.isCommitting, d.isBoundReached, d.commitEndTime = false, false, now
+	d.isCommitting, d.hasRefilled, d.commitEndTime = false, d.hadLongDrainLocked(), now
+	// If further writes are pending, WaitForTick follows and extends the hold.
+	d.tickTime, d.holdEndTime = d.computeTickLocked(now), now.Add(drainAllowance)
 	d.dispatchLocked(now)
 }
 
@@ -106,9 +146,19 @@ func (d *Disk) GetStats() Stats {
 	defer d.mutex.Unlock()
 	now := time.Now()
 	d.limiter.update(now, d.limiter.isBusy)
-	stats.LimitBytes, stats.LimitedTime, stats.AddedDelay = d.getBoundLocked(now), d.limiter.limitedTime, d.addedDelay
+	stats.LimitBytes, stats.LimitedTime, stats.AddedDelay = d.getBoundLocked(now), d.limiter.limitedTime, max(d.meanCommit-d.baseline, 0)
 	return stats
 }
+
+func (d *Disk) getBasePause() time.Duration {
+	return time.Duration(basePausePeriods * float64(d.period))
+}
+
+// hadLongDrainLocked reports whether the last commit waited a period for bulk I/O. The next one then follows before any request.
+func (d *Disk) hadLongDrainLocked() bool { return d.drainEndTime.Sub(d.commitStartTime) > d.period }
+
+// hasSlowSyncsLocked reports whether commits take half of the time even on an empty queue. The time is then not divided.
+func (d *Disk) hasSlowSyncsLocked() bool { return d.baseline > d.period/2 }
 
 // getAllowedWaitLocked returns how long a write may take from its arrival at the disk to the end of its commit.
 func (d *Disk) getAllowedWaitLocked() time.Duration {
@@ -118,35 +168,46 @@ func (d *Disk) getAllowedWaitLocked() time.Duration {
 // getCommitTimeLocked returns how long a commit may spend on bulk writes. A small write can wait for two commits.
 func (d *Disk) getCommitTimeLocked() time.Duration { return d.getAllowedWaitLocked() / 5 }
 
+func (d *Disk) isSaturatedLocked(now time.Time) bool {
+	return now.Sub(d.saturationTime) <= saturationTimeout
+}
+
+// getBoundLocked returns the limit of runningBytes. Nodes that share a disk see the same delay, and so get equal bounds.
 func (d *Disk) getBoundLocked(now time.Time) int64 {
 	if !d.Scheduler.hasSmallWrites(now) {
 		return defaultBoundBytes
 	}
-	return int64(d.boundBytes)
+	stepCount := math.Round(float64(d.Scheduler.getShare(boundShare)) / float64(d.saturatedDelay+1))
+	return int64(min(max(stepCount, 1), maxBoundStepCount)) * boundStepBytes
+}
+
+// computeTickLocked returns the next tick, or zero if commits need none. One that has just missed its tick starts at
+// once, unless slow commits are the rule. Otherwise it waits, and thus commits together with the other nodes again.
+func (d *Disk) computeTickLocked(now time.Time) time.Time {
+	if !d.Scheduler.hasSmallWrites(now) || d.hasSlowSyncsLocked() || !d.isSaturatedLocked(now) ||
+		d.getAllowedWaitLocked() < d.Scheduler.getShare(minTickWaitShare) {
+		return time.Time{}
+	}
+	if missedTime := d.commitStartTime.Truncate(d.period).Add(d.period); d.hadLongDrainLocked() ||
+		d.meanCommit < d.getBasePause() && d.commitEndTime.After(missedTime) && now.Sub(missedTime) < d.period/2 {
+		return now
+	}
+	return now.Add(wakeup.GetDelay(0, d.period))
 }
 
 func (d *Disk) recordCommitLocked(now time.Time) {
 	duration, drain := now.Sub(d.commitStartTime), d.drainEndTime.Sub(d.commitStartTime)
-	elapsed := min(now.Sub(d.commitEndTime), controlInterval)
-	if d.commitEndTime.IsZero() {
-		d.baseline = duration
+	d.baseline = min(duration-drain, d.baseline+min(now.Sub(d.commitEndTime), controlInterval)/baselineRiseDivisor)
+	if d.meanCommit += (duration - d.meanCommit) / 16; d.isSaturatedLocked(now) {
+		d.saturatedDelay += (duration - d.baseline - d.saturatedDelay) / 16
 	}
-	d.baseline = min(duration, d.baseline+(d.baseline+time.Millisecond)*elapsed/baselineRiseTime)
-	d.meanCommit += (duration - d.meanCommit) / 16
-	d.addedDelay += (max(duration-d.baseline, drain) - d.addedDelay) / 16
 	if now.Sub(d.otherDelayTime) >= controlInterval {
 		// The fastest writes have arrived just before a commit.
 		writes := d.Scheduler.writes.all.readSince(&d.writeCursor)
 		d.otherDelay, d.otherDelayTime = d.otherDelay+(max(writes.getQuantile(0.05)-d.meanCommit, 0)-d.otherDelay)/8, now
 	}
-	wait, allowedWait := now.Sub(d.arrivalTime), d.getAllowedWaitLocked()
-	d.limiter.lateTime += max(wait-allowedWait, 0)
-	if d.isBoundReached {
-		excess := min(max(float64(wait-d.baseline)/float64(allowedWait-d.baseline)-slowWaitShare, 0), 1)
-		// A node answers only for its own drain. A low bound falls slowly, so that stalls do not idle the disk and nodes get equal shares.
-		decrease := min(boundDecrease*excess*float64(drain)/float64(duration+1), d.boundBytes/maxBoundBytes/2)
-		d.boundBytes = min(max(d.boundBytes*(1-decrease)+boundGrowth*elapsed.Seconds()*(1-excess)*initialBoundBytes/max(d.boundBytes, 1<<20), minBoundBytes), maxBoundBytes)
-	}
+	d.pauseCredit = max(d.pauseCredit-max(duration-drain-d.getBasePause(), 0), 0)
+	d.limiter.lateTime += max(now.Sub(d.arrivalTime)-d.getAllowedWaitLocked(), 0)
 }
 
 // getPauseLocked returns for how long commits keep request from starting. The result may be negative.
@@ -154,11 +215,16 @@ func (d *Disk) getPauseLocked(now time.Time, request Request) time.Duration {
 	switch {
 	case request.IsCommit && now.Before(d.bulkCommitTime):
 		return d.bulkCommitTime.Sub(now)
-	case d.baseline > d.Scheduler.getShare(probedSyncShare) && getProbePhase(now) < probeDuration:
+	case d.hasSlowSyncsLocked():
 		// Other nodes' requests may be what makes the syncs slow. All nodes pause in a probe, so a commit then finds an empty queue.
 		return probeDuration - getProbePhase(now)
-	case d.isCommitting && d.baseline <= d.Scheduler.getShare(slowSyncShare):
-		return max(d.Scheduler.getShare(minPauseShare), min(passCount*d.drainEndTime.Sub(d.commitStartTime), controlInterval)) - now.Sub(d.drainEndTime)
+	case d.isCommitting && now.Sub(d.stallTime) < stallTimeout:
+		return maxPause - now.Sub(d.drainEndTime)
+	case d.isCommitting:
+		return d.getBasePause() + d.pauseCredit - now.Sub(d.drainEndTime)
+	case d.hasRefilled && !d.tickTime.IsZero() && !request.IsCommit &&
+		d.classes[request.Class].meanDuration > d.tickTime.Sub(now)+drainAllowance:
+		return d.holdEndTime.Sub(now)
 	default:
 		return 0
 	}
@@ -171,29 +237,29 @@ func (d *Disk) admitLocked(now time.Time, request Request) (heldBytes int64, pau
 	} else if pause = d.getPauseLocked(now, request); pause > 0 {
 		return 0, pause
 	}
+	// A period's bytes are available from the end of its commit, so that they are written before the next one.
+	if pause = d.limiter.budgetTime.Sub(now); d.limiter.limit == 0 || d.limiter.budgetTime.Before(d.tickTime) {
+		pause = 0
+	}
 	runningBytes := d.runningBytes
 	if !request.IsCommit {
 		runningBytes += request.CostBytes
 	}
-	switch pause = d.limiter.budgetTime.Sub(now); {
-	case d.limiter.limit > 0 && pause > 0:
-	case (d.runningBytes > 0 || d.hasPartialPermit) && runningBytes > d.getBoundLocked(now)+4*tinyRequestBytes:
-		d.isBoundReached, pause = true, 0
-	default:
+	if pause <= 0 && (d.runningBytes == 0 || runningBytes <= d.getBoundLocked(now)+4*tinyRequestBytes) {
 		// Requests of ClassQuorum that pass a pause are not charged, because they would run up a debt without a limit.
 		d.limiter.charge(now, request.CostBytes)
-		if runningBytes > d.getBoundLocked(now)+4*tinyRequestBytes {
-			return d.getBoundLocked(now), 0
-		}
 		return request.CostBytes, 0
 	}
-	d.limiter.wasLimited = true
+	// Maintenance and a commit's own bytes need no ticks: one refill after each commit carries them.
+	if d.limiter.wasLimited = true; !request.IsCommit && request.Class != ClassMaintenance {
+		d.saturationTime = now
+	}
 	return 0, pause
 }
 
 func (d *Disk) recordGrantLocked(p *Permit) {
 	if !p.request.IsCommit {
-		d.runningBytes += p.request.CostBytes
+		d.runningBytes, d.hasRefilled = d.runningBytes+p.request.CostBytes, true
 	}
 }
 
@@ -202,10 +268,11 @@ func (d *Disk) recordReleaseLocked(now time.Time, p *Permit) {
 	d.limiter.completedBytes += costBytes
 	d.limiter.update(now, d.heldBytes > p.heldBytes)
 	if !p.request.IsCommit {
-		// A later request that was slow shows that the device has stalled, and not only the sync.
-		isSlow := d.isCommitting && now.Sub(p.startTime) > max(2*d.classes[p.request.Class].meanDuration, d.Scheduler.getShare(minPauseShare/2))
-		if d.runningBytes -= p.request.CostBytes; isSlow || !p.startTime.After(d.commitStartTime) {
+		if d.runningBytes -= p.request.CostBytes; !p.startTime.After(d.commitStartTime) {
 			d.drainEndTime = now
+		}
+		if now.Sub(p.startTime) > max(2*d.classes[p.request.Class].meanDuration, d.getBasePause()) {
+			d.stallTime = now
 		}
 	} else if duration := d.commitEndTime.Sub(d.commitStartTime); duration > 0 && !d.commitStartTime.Before(p.startTime) {
 		d.commitRate += (costBytes/max(duration-d.baseline, duration/2, 1).Seconds() - d.commitRate) / 8

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,19 @@ const (
 	ms          = time.Millisecond
 	quotaPeriod = 100 * ms
 )
+
+// timeSlot makes a run deterministic. Goroutines that wake at the same virtual time run in any
+// order, so each one acts only at times whose nanoseconds are its own slot modulo slotCount.
+type timeSlot int
+
+// slotCount is prime. The slots from firstSmallSlot on go to the small writes in turn.
+const slotCount, firstSmallSlot = 1021, 300
+
+// sleep returns at the first time of the slot after duration. It must follow every other wait.
+func (s timeSlot) sleep(duration time.Duration) {
+	duration = max(duration, 0)
+	time.Sleep(duration + (time.Duration(s)+slotCount-time.Duration(time.Now().Add(duration).UnixNano())%slotCount)%slotCount)
+}
 
 // modelDevice serves one FIFO queue at a fixed bandwidth. If it has a quota, a
 // write that exceeds the budget of a quotaPeriod stops all writes until the next one.
@@ -27,7 +41,7 @@ type modelDevice struct {
 	periodMiB               float64
 }
 
-func (d *modelDevice) writeBytes(sizeBytes int64) {
+func (d *modelDevice) writeBytes(slot timeSlot, sizeBytes int64) {
 	d.mutex.Lock()
 	now, sizeMiB := time.Now(), float64(sizeBytes)/mebibyte
 	if now.After(d.periodEndTime) {
@@ -39,7 +53,7 @@ func (d *modelDevice) writeBytes(sizeBytes int64) {
 	d.idleTime = now.Add(max(d.idleTime.Sub(now), 0) + time.Duration(sizeMiB/d.mibPerSecond*float64(time.Second)))
 	endTime := d.idleTime
 	d.mutex.Unlock()
-	time.Sleep(time.Until(endTime))
+	slot.sleep(time.Until(endTime))
 }
 
 // model runs nodes with unlimited bulk traffic and open-loop small writes on one device, under virtual time.
@@ -102,17 +116,20 @@ func (m model) run(t *testing.T) modelResult {
 		}
 		var goroutines sync.WaitGroup
 		goroutines.Go(func() {
-			for random := rand.New(rand.NewPCG(3, 0)); m.stallBytes > 0 && ctx.Err() == nil; m.device.writeBytes(m.stallBytes) {
-				time.Sleep(time.Duration(random.ExpFloat64() * float64(m.stallDistance)))
+			for random := rand.New(rand.NewPCG(3, 0)); m.stallBytes > 0 && ctx.Err() == nil; m.device.writeBytes(0, m.stallBytes) {
+				timeSlot(0).sleep(time.Duration(random.ExpFloat64() * float64(m.stallDistance)))
 			}
 		})
+		var smallCount atomic.Int64
 		for node := range m.nodeCount {
+			arrivalSlot := timeSlot(1 + node*(len(m.writers)+1))
 			queue, storeSmall := m.newNode(startTime, rand.New(rand.NewPCG(2, uint64(node))))
-			for _, request := range m.writers {
+			for index, request := range m.writers {
+				slot := arrivalSlot + 1 + timeSlot(index)
 				goroutines.Go(func() {
 					// Nodes start one after another, on a device that is already busy.
-					time.Sleep(time.Duration(node) * 3 * time.Second / time.Duration(m.nodeCount))
-					for queue.Run(ctx, request, func() error { m.writeBulk(request.CostBytes); return nil }) == nil {
+					slot.sleep(time.Duration(node) * 3 * time.Second / time.Duration(m.nodeCount))
+					for queue.Run(ctx, request, func() error { m.writeBulk(slot, request.CostBytes); return nil }) == nil {
 						recordMeasurement(func() {
 							sizeMiB := float64(request.CostBytes) / mebibyte
 							result.nodeMiB[uint64(node)] += sizeMiB
@@ -120,15 +137,17 @@ func (m model) run(t *testing.T) modelResult {
 							result.mibPerSecond += sizeMiB / halfDuration.Seconds()
 						})
 						if remaining := 730*ms - time.Since(startTime)%(730*ms); m.hasGaps && remaining < 250*ms {
-							time.Sleep(remaining)
+							slot.sleep(remaining)
 						}
 					}
 				})
 			}
 			goroutines.Go(func() {
-				for random := rand.New(rand.NewPCG(1, uint64(node))); ctx.Err() == nil; time.Sleep(time.Duration(random.Int64N(int64(10 * ms)))) {
+				arrivalSlot.sleep(0)
+				for random := rand.New(rand.NewPCG(1, uint64(node))); ctx.Err() == nil; arrivalSlot.sleep(time.Duration(random.Int64N(int64(10 * ms)))) {
+					slot := firstSmallSlot + timeSlot(smallCount.Add(1)%(slotCount-firstSmallSlot))
 					goroutines.Go(func() {
-						latency := m.writeSmall(queue, storeSmall, time.Since(startTime))
+						latency := m.writeSmall(slot, queue, storeSmall, time.Since(startTime))
 						recordMeasurement(func() { latencies = append(latencies, latency) })
 					})
 				}
@@ -142,28 +161,29 @@ func (m model) run(t *testing.T) modelResult {
 	return result
 }
 
-func (m model) writeBulk(sizeBytes int64) {
-	m.device.writeBytes(sizeBytes)
+func (m model) writeBulk(slot timeSlot, sizeBytes int64) {
+	slot.sleep(0)
+	m.device.writeBytes(slot, sizeBytes)
 	if m.resource.IsCommitPath {
-		time.Sleep(m.getSyncDelay(0))
+		slot.sleep(m.getSyncDelay(0))
 	}
 }
 
 // newNode returns a node's queue, and the function that makes a small write durable. On a disk, that is a group commit.
-func (m model) newNode(startTime time.Time, random *rand.Rand) (queue *Queue, storeSmall func()) {
-	syncLog := func() {
+func (m model) newNode(startTime time.Time, random *rand.Rand) (queue *Queue, storeSmall func(timeSlot)) {
+	syncLog := func(slot timeSlot) {
 		delay := m.getSyncDelay(time.Since(startTime))
 		if m.overlapsSyncs {
 			delay = ms / 2
 		}
-		m.device.writeBytes(4 << 10)
-		time.Sleep(delay)
+		m.device.writeBytes(slot, 4<<10)
+		slot.sleep(delay)
 		if m.extraPassCount == 0 {
 			return // A commit path calls syncLog concurrently, so it must not use random.
 		}
 		for range m.extraPassCount * (2 + random.IntN(10)/9) / 2 {
-			time.Sleep(time.Duration(random.Int64N(int64(ms / 4))))
-			m.device.writeBytes(16 << 10)
+			slot.sleep(time.Duration(random.Int64N(int64(ms / 4))))
+			m.device.writeBytes(slot, 16<<10)
 		}
 	}
 	if m.resource.IsCommitPath {
@@ -171,7 +191,7 @@ func (m model) newNode(startTime time.Time, random *rand.Rand) (queue *Queue, st
 	}
 	disk, committer := New(m.target).NewDisk(), make(chan struct{}, 1)
 	waiting := make(chan chan struct{}, 1000)
-	return disk.Queue, func() {
+	return disk.Queue, func(slot timeSlot) {
 		durable := make(chan struct{})
 		waiting <- durable
 		select {
@@ -183,9 +203,12 @@ func (m model) newNode(startTime time.Time, random *rand.Rand) (queue *Queue, st
 		select {
 		case <-durable:
 		default:
+			slot.sleep(0)
+			disk.WaitForTick()
+			slot.sleep(0)
 			writeCount := len(waiting)
 			disk.BeginCommit()
-			syncLog()
+			syncLog(slot)
 			disk.EndCommit()
 			for range writeCount {
 				close(<-waiting)
@@ -194,13 +217,14 @@ func (m model) newNode(startTime time.Time, random *rand.Rand) (queue *Queue, st
 	}
 }
 
-func (m model) writeSmall(queue *Queue, storeSmall func(), elapsed time.Duration) time.Duration {
+func (m model) writeSmall(slot timeSlot, queue *Queue, storeSmall func(timeSlot), elapsed time.Duration) time.Duration {
 	startTime := time.Now()
-	storeSmall()
+	slot.sleep(0)
+	storeSmall(slot)
 	if m.overlapsSyncs {
-		time.Sleep(m.getSyncDelay(elapsed) - ms/2)
+		slot.sleep(m.getSyncDelay(elapsed) - ms/2)
 	}
-	time.Sleep(m.getOtherDelay(elapsed))
+	slot.sleep(m.getOtherDelay(elapsed))
 	if m.isFollower {
 		queue.Scheduler.RecordActivity(time.Now())
 	} else if !m.hasOnlyImports {

@@ -5,17 +5,18 @@ import "time"
 const (
 	// An interval is late if writes were late for more than lateTimeShare of it.
 	lateTimeShare = 0.05
-	// The lateScore at which a limit starts, resumes during a trial, and is abandoned.
+	// The lateScore at which a limit starts, resumes during the first trial, and is abandoned. A later trial ends at its first late interval.
 	startScore, resumeScore, stopScore = 8, 3, 5
 	// A timely interval subtracts 1 from lateScore, or limitedTimelyScore under a limit.
 	limitedTimelyScore = 0.1
 	// Limits and trials start at multiples of startPeriod on the wall clock, so nodes that share a quota measure it together.
 	startPeriod = 2 * time.Second
-	// A trial lifts the limit for trialDuration. The time between two starts is multiplied by holdFactor.
-	// After a time above maxHoldTime the capacity is measured anew, because the quota may have risen.
-	trialDuration, firstHoldTime, holdFactor, maxHoldTime = 4 * time.Second, 2 * time.Second, 5, 2 * time.Minute
+	// A trial lifts the limit for trialDuration. The time between two starts is multiplied by holdFactor, up to maxHoldTime.
+	trialDuration, firstHoldTime, holdFactor, maxHoldTime = 4 * time.Second, 2 * time.Second, 5, 50 * time.Second
+	// After capacityLifetime the capacity is measured anew, because the quota may have risen.
+	capacityLifetime = 5 * time.Minute
 	// The limit is capacityShare of the capacity. That quota cannot explain a late interval above maxTrialShare of it.
-	capacityShare, maxTrialShare = 0.87, 3
+	capacityShare, maxTrialShare = 0.88, 3
 	// Idle times below maxGapTime count as busy.
 	maxGapTime = 200 * time.Millisecond
 	// maxBurstTime is for how long an unused budget accumulates.
@@ -40,6 +41,8 @@ type rateLimiter struct {
 	// The next trial, or the current one if limit is 0, starts at trialTime. That is holdTime after the start of the last one.
 	trialTime time.Time
 	holdTime  time.Duration
+	// expiryTime is the end of capacityLifetime.
+	expiryTime time.Time
 	// limitedTime is the total time with isBusy and wasLimited.
 	limitedTime time.Duration
 	// isBusy says that a request has been waiting or running since updateTime.
@@ -94,13 +97,14 @@ func (l *rateLimiter) adjustLimit(now time.Time) {
 	switch isLimited := l.limit > 0; {
 	case l.capacity == 0 && l.lateScore >= startScore && now.Truncate(startPeriod).After(l.startTime):
 		l.startLimit(now, l.throughput, firstHoldTime)
+		l.expiryTime = l.trialTime.Add(capacityLifetime)
 	case l.capacity == 0:
-	case isLimited && l.lateScore >= stopScore, !isLimited && now.Sub(l.trialTime) > trialDuration, l.holdTime > maxHoldTime && now.After(l.trialTime):
+	case isLimited && l.lateScore >= stopScore, !isLimited && now.Sub(l.trialTime) > trialDuration, now.After(l.expiryTime):
 		l.limit, l.capacity = 0, 0
 	case isLimited && now.After(l.trialTime):
 		l.limit, l.lateScore, l.trialTime = 0, 0, now
-	case !isLimited && l.lateScore >= resumeScore:
-		l.startLimit(l.trialTime, l.capacity, holdFactor*l.holdTime)
+	case !isLimited && (l.lateScore >= resumeScore || l.lateScore > 0 && l.holdTime > firstHoldTime):
+		l.startLimit(l.trialTime, l.capacity, min(holdFactor*l.holdTime, maxHoldTime))
 	}
 }
 

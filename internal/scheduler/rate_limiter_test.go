@@ -2,14 +2,11 @@ package scheduler
 
 import (
 	"cmp"
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // limiterDriver feeds a rateLimiter with the intervals of a saturated disk.
@@ -61,9 +58,6 @@ func TestUnrelatedStallsDoNotKeepARateLimit(t *testing.T) {
 func TestRateLimitEndsSoonAfterALongSlowPhase(t *testing.T) {
 	driver := limiterDriver{now: time.Unix(0, 0)}
 	driver.runWithQuota(70*time.Second, 40)
-	var violation error
-	if meanRate, _ := driver.runIntervals(2*time.Minute, 800, func(float64) bool { return false }); meanRate < 400 {
-		violation = fmt.Errorf("a disk that carries 800 MiB/s again got %.0f MiB/s in the next 2 minutes", meanRate)
-	}
-	knownbug.ExpectFailure(t, "A disk that was slow for over a minute can keep its lower rate for up to 250 s", violation)
+	meanRate, _ := driver.runIntervals(2*time.Minute, 800, func(float64) bool { return false })
+	require.GreaterOrEqual(t, meanRate, 400.0, "in the next 2 minutes, on a disk that carries 800 MiB/s again")
 }
