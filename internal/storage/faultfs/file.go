@@ -18,9 +18,19 @@ type file struct {
 	writable bool
 	position int64
 	isDirect atomic.Bool
+	// initialReplacement is node.replacement at the time when base was opened.
+	initialReplacement *vfs.File
 }
 
 var _ vfs.File = (*file)(nil)
+
+// getBase returns the handle with the file's content. Only base has the right position.
+func (f *file) getBase() vfs.File {
+	if replacement := f.node.replacement.Load(); replacement != f.initialReplacement {
+		return *replacement
+	}
+	return f.base
+}
 
 // Close also works after power loss, so that callers can release descriptors.
 func (f *file) Close() error { return f.base.Close() }
@@ -35,7 +45,7 @@ func (f *file) Fd() uintptr {
 
 func (f *file) Stat() (info vfs.FileInfo, err error) {
 	err = f.fs.runPowered(func() error {
-		info, err = f.base.Stat()
+		info, err = f.getBase().Stat()
 		return err
 	})
 	return info, err
@@ -58,7 +68,11 @@ func (f *file) Read(buffer []byte) (count int, err error) {
 		if err := f.checkReadable(f.position, len(buffer)); err != nil {
 			return err
 		}
-		count, err = f.base.Read(buffer)
+		if base := f.getBase(); base == f.base {
+			count, err = base.Read(buffer)
+		} else {
+			count, err = base.ReadAt(buffer, f.position)
+		}
 		f.position += int64(count)
 		return err
 	})
@@ -73,14 +87,19 @@ func (f *file) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		if err := f.checkReadable(offset, len(buffer)); err != nil {
 			return err
 		}
-		count, err = f.base.ReadAt(buffer, offset)
+		count, err = f.getBase().ReadAt(buffer, offset)
 		return err
 	})
 	return count, err
 }
 
 func (f *file) Write(data []byte) (int, error) {
-	count, err := f.writeRange(f.position, len(data), func() (int, error) { return f.base.Write(data) })
+	count, err := f.writeRange(f.position, len(data), func() (int, error) {
+		if base := f.getBase(); base != f.base {
+			return base.WriteAt(data, f.position)
+		}
+		return f.base.Write(data)
+	})
 	f.position += int64(count)
 	return count, err
 }
@@ -89,7 +108,7 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	if err := f.checkAlignment(OperationWrite, data, offset); err != nil {
 		return 0, err
 	}
-	return f.writeRange(offset, len(data), func() (int, error) { return f.base.WriteAt(data, offset) })
+	return f.writeRange(offset, len(data), func() (int, error) { return f.getBase().WriteAt(data, offset) })
 }
 
 // changeContent is runOperation with exclusive use of a writable file's content.
@@ -110,7 +129,7 @@ func (f *file) writeRange(offset int64, length int, writeToBase func() (int, err
 		if err := f.allocateSpace(OperationWrite, end); err != nil {
 			return err
 		}
-		if err := c.saveBlocks(f.base, offset, end); err != nil {
+		if err := c.saveBlocks(f.getBase(), offset, end); err != nil {
 			return err
 		}
 		if count, err = writeToBase(); count > 0 {

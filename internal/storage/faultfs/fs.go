@@ -230,7 +230,7 @@ func (fs *FS) openExisting(name string, writable bool, openBase func() (vfs.File
 		}
 		handle, err := openBase()
 		if err == nil {
-			opened = &file{fs: fs, base: handle, node: node, name: name, writable: writable}
+			opened = &file{fs: fs, base: handle, node: node, name: name, writable: writable, initialReplacement: node.replacement.Load()}
 		}
 		return err
 	})

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,6 +37,8 @@ type inode struct {
 	// mu serializes the writes and syncs of a file, and guards content.
 	mu      sync.Mutex
 	content content
+	// replacement is open on the in-memory file that the last truncation has created, or nil.
+	replacement atomic.Pointer[vfs.File]
 }
 
 func (n *inode) isDirectory() bool { return n.children != nil }

@@ -4,7 +4,6 @@ package faultfs
 // side store would make with one: O_DIRECT, fallocate and ftruncate.
 
 import (
-	"errors"
 	"os"
 	"syscall"
 	"unsafe"
@@ -36,7 +35,7 @@ func (f *file) Allocate(sizeBytes int64) error {
 		if err := f.base.Preallocate(0, sizeBytes); err != nil {
 			return err
 		}
-		if _, err := f.base.WriteAt([]byte{0}, sizeBytes-1); err != nil {
+		if _, err := f.getBase().WriteAt([]byte{0}, sizeBytes-1); err != nil {
 			return err
 		}
 		c.recordWrite(c.sizeBytes, sizeBytes)
@@ -45,8 +44,7 @@ func (f *file) Allocate(sizeBytes int64) error {
 	})
 }
 
-// Truncate shortens the file to sizeBytes. No other operation on f may be
-// running, and only ReadAt and WriteAt may access its bytes afterwards.
+// Truncate shortens the file to sizeBytes.
 func (f *file) Truncate(sizeBytes int64) error {
 	return f.changeContent(OperationTruncate, sizeBytes, 0, func(c *content) error {
 		if sizeBytes > c.sizeBytes {
@@ -62,8 +60,7 @@ func (f *file) Truncate(sizeBytes int64) error {
 	})
 }
 
-// truncateBase replaces an in-memory file, which cannot shrink. It zeros the
-// former one, so that no other handle still reads valid bytes.
+// truncateBase replaces an in-memory file, which cannot shrink. All open handles then use the new one.
 func (f *file) truncateBase(sizeBytes int64) error {
 	if !f.fs.inMemory {
 		return os.NewSyscallError("ftruncate", syscall.Ftruncate(int(f.base.Fd()), sizeBytes))
@@ -78,13 +75,10 @@ func (f *file) truncateBase(sizeBytes int64) error {
 		return err
 	}
 	replacement, err := f.fs.base.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+	if err == nil {
+		f.node.replacement.Store(&replacement)
 	}
-	former := f.base
-	f.base = replacement
-	_, err = former.WriteAt(make([]byte, f.node.content.sizeBytes), 0)
-	return errors.Join(err, former.Close())
+	return err
 }
 
 // linkedFileInfo adds the link count that an in-memory base lacks.

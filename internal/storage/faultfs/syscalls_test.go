@@ -1,6 +1,8 @@
 package faultfs_test
 
 import (
+	"errors"
+	"io"
 	"syscall"
 	"testing"
 
@@ -32,6 +34,25 @@ func TestUnsyncedTruncationMayLeaveTheLength(t *testing.T) {
 			contents[files["unsynced"]] = true
 		}
 		require.Equal(t, map[string]bool{"ab": true, "ab\x00\x00": true}, contents)
+	}
+}
+
+func TestOtherHandlesContinueAfterATruncation(t *testing.T) {
+	for _, newDisk := range []func(*testing.T, uint64) disk{newMemoryDisk, newRealDisk} {
+		d := newDisk(t, 1)
+		writer := d.writeDurableFile("file", "ab")
+		require.NoError(t, writer.(extendedFile).Allocate(8))
+		other, err := d.OpenReadWrite(d.getPath("file"), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		reader, err := d.Open(d.getPath("file"))
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(other.(extendedFile).Truncate(4), other.Close()))
+		_, err = writer.Write([]byte("c"))
+		require.NoError(t, errors.Join(err, writer.Sync()))
+		content, err := io.ReadAll(reader)
+		require.NoError(t, errors.Join(err, reader.Close()))
+		require.Equal(t, "abc\x00", string(content))
+		require.Equal(t, "abc\x00", d.readAfterPowerLoss()["file"])
 	}
 }
 

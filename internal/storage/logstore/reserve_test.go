@@ -135,6 +135,56 @@ func TestPowerLossWhileRewritesReuseTheBallast(t *testing.T) {
 	})
 }
 
+// Another WAL spends every ballast, and then the unwritten end of the borrowed one, while the copy runs.
+func TestPowerLossWhileAWALCutsABorrowedBallast(t *testing.T) {
+	runOnSegments(t, func(t *testing.T, n *testNode) {
+		wal, err := n.files.MainStoreFS().Create(dataDirectory+"/other", disk.SegmentCategory)
+		require.NoError(t, err)
+		defer wal.Close()
+		n.truncateHalfOnFullDisk(6)
+		var mutex sync.Mutex
+		var images []vfs.FS
+		n.fs.SetObserver(func(event faultfs.Event) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if strings.HasSuffix(event.Path, ".data") && event.Operation != faultfs.OperationRead && event.Operation != faultfs.OperationOpen {
+				image, err := n.fs.CrashImage(uint64(len(images)))
+				require.NoError(t, err)
+				images = append(images, image)
+			}
+		})
+		slowCopy := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationWrite}, PathPattern: "*.data", Delay: 30 * time.Millisecond}
+		require.NoError(t, n.fs.SetFaults(faultfs.Faults{FreeBytes: new(int64(0)), Rules: []faultfs.Rule{slowCopy}}))
+		for _, err := n.fs.Stat(rewriteBallastPath); err == nil; _, err = n.fs.Stat(rewriteBallastPath) {
+			time.Sleep(time.Millisecond)
+		}
+		n.fs.StartTrace()
+		var writes sync.WaitGroup
+		writes.Go(func() {
+			for _, sizeBytes := range []int{640 << 10, 2 << 20} {
+				_, _ = wal.Write(make([]byte, sizeBytes)) // The second write waits for space.
+				time.Sleep(45 * time.Millisecond)
+			}
+		})
+		time.Sleep(time.Second)
+		require.True(t, slices.ContainsFunc(n.fs.TakeTrace(), func(event faultfs.Event) bool {
+			return event.Operation == faultfs.OperationTruncate && strings.HasSuffix(event.Path, ".data")
+		}))
+		require.NoError(t, n.fs.SetFaults(faultfs.Faults{}))
+		writes.Wait()
+		time.Sleep(5 * time.Second)
+		n.fs.SetObserver(nil)
+		n.requireConsistent()
+		for _, image := range images {
+			restarted := newTestNode(t, image, 1)
+			restarted.models = maps.Clone(n.models)
+			restarted.openOnFullDisk()
+			restarted.requireConsistent()
+			restarted.close()
+		}
+	})
+}
+
 // spentVolumeFS is the file system of a start that has no space for a table.
 type spentVolumeFS struct{ vfs.FS }
 
