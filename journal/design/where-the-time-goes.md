@@ -108,7 +108,7 @@ and an admitted upload takes 1.0 to 1.4 s. The goodput is 15 to 26% above that o
 
 **Open: the full load's tail.** Its p99 was 90 to 151 ms, against 36 for the release and 16 to 17 before the imports, with 70% of the cores idle. The thirds of its windows had
 559, 298, 450; 452, 374, 187; and 559, 269, 408 MiB/s, so the first 20 s are the best, and the short runs that chose the controller could not show this. The disk discarded 171 to 199 MiB/s,
-and the model had 584 to 816 MiB/s at 11 to 15 ms. Neither the seconds' latencies nor the commits' phases were kept, so the cause is not known.
+and the model had 584 to 816 MiB/s at 11 to 15 ms. Neither the seconds' latencies nor the commits' phases were kept, so the cause was [found later](full-load-tail.md).
 
 Not measured: an admitted upload's split between the client, the followers and the disk; CPU time of leaders and followers apart; the model over 60 s.
 600,000 writes/s, uniform writes and the peers were planned, but the release's slow verification used their time.
