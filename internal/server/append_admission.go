@@ -78,6 +78,15 @@ func (l *logService) getAppendQueue(request *api.AppendRequest) *appendQueue {
 	return &l.smallAppends
 }
 
+// selectCallDeadline returns the deadline by which to shed an append that is a call of its own. A small one has none: its refusal
+// would cost about as much as the append, and the limit on calls already bounds its queue.
+func (l *logService) selectCallDeadline(request *api.AppendRequest, deadline appendDeadline) appendDeadline {
+	if l.getAppendQueue(request) == &l.smallAppends {
+		return appendDeadline{}
+	}
+	return deadline
+}
+
 // isTooLate reports whether request would miss deadline. Under an overload most appends
 // end here, so the callers ask before they spend anything else on them.
 func (l *logService) isTooLate(request *api.AppendRequest, deadline appendDeadline) bool {

@@ -121,6 +121,12 @@ func TestSlowDiskCausesNoRefusalOfTimelyAppends(t *testing.T) {
 	knownbug.ExpectFailure(t, "A disk or link that is so slow that some appends miss their timeout counts as an overload", violation)
 }
 
+func TestOnlyABulkCallIsShedByItsDeadline(t *testing.T) {
+	service, deadline := &logService{}, newAppendDeadline(time.Second)
+	require.Zero(t, service.selectCallDeadline(newAppendRequest("g", 1), deadline))
+	require.Equal(t, deadline, service.selectCallDeadline(newRecordAppend(make([]byte, 64<<10)), deadline))
+}
+
 func TestAppendStreamShedsOnlyAppendsWithATimeout(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, Config{})
