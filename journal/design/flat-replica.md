@@ -110,3 +110,21 @@ The other loads ran only with the later commit. "Earlier" is the build of the va
 | 600,000/s and 300,000/s within 25 ms | At the edge | Probably the commits of three nodes on one disk; not profiled. One run in three at 600,000/s built a backlog. |
 | 2 KB per replica | About 3.1, and the catalog's share | The replica takes 1.8 KB in its size class, its descriptor 0.5 and a third of a leader 0.4. The collector still scans about 8 objects. |
 | 8 µs in the client | 14 with the load generator and its readers; 8.5 at 600,000/s | By a profile, the library and its connections are about 55% of that process. Each write touches its group on three cores. |
+
+## High rates again
+
+One cluster switched its variant every 512 ms. Cells are p50 and p99 in ms, from one quiet run each. Three repetitions had a starved host, so **nothing was changed**.
+
+| Variant | 600,000/s, Zipf | 300,000/s, uniform |
+|---|---|---|
+| Unchanged | 14.6, 33 | 15.2, 37 |
+| The client sends every 4 ms instead of 1 | 15.2, 33 | 16.0, 37 |
+| The node passes a batch on at 32 KiB instead of 128 | 15.5, 29 | 11.0, 23 |
+| A tick of 2 ms | 14.8, 34 | 12.2, 24 |
+
+- The smaller batch is the most promising, but it also splits the ticks of 150,000/s, whose CPU time was not measured. Try 64 KiB.
+- At 600,000/s only 8 of the median's 15 ms are in the node. I suspect the client, which holds a group's next batch back above 4,096 pending calls.
+- Over half of the slowest 1% of the writes coincide with a collection, against a fifth or less of all. A node collects about once a second at these rates.
+- At 150,000/s, a tick and a client period of 2 ms gave 6.5 and 11 ms instead of 8.9 and 15.
+- One run each at 150,000/s: a hot set of 20 groups that moves every second had no write above 25 ms. With 64 clients, 2 to 7% took longer, at 40 µs per write and replica.
+  Bursts of 450,000/s with a mean size of 512 B gave seconds with a p99 of 44 to 96 ms.

@@ -69,3 +69,20 @@ each replica two Pebble rows and their compaction. Storing only the sequence in 
 Keyless conditional appends are still limited to 64 per commit.
 
 The driver of these runs is `internal/tools/keybench` in commit 405fd193.
+
+## Later attempts
+
+Thousands of keyed appends per second on three nodes with four cores. **Each row is one run**, so only the first change, which also removes code, was kept.
+
+| One group, 25 s | Each 5 s |
+|---|---|
+| Before (its host withheld 98 vCPU-seconds) | 110, 110, 103, 96, 125 |
+| **No map of unsaved keys in the log; a read indexes the pending writes** | 140, 134, 137, 136, 137 |
+| That, with memtables of 32 instead of 8 MiB | 133, 144, 122, 116, 128 |
+| That, with a level 0 threshold of 48, and tables that end at the key index | 142, 154, 158, 160, 153 |
+
+- Compactions rewrite about 950 bytes per key up to 4 million keys, and 250 with either setting. The threshold also makes every cold read and every checkpoint
+  search four times as many tables, and the memtables enlarge the WALs that a full disk must hold. Neither seemed worth a seventh of this rate.
+- A commit writes its key rows up to four times: in the transaction, in the next one's summary, and twice in the tail file. Changing that is a new format.
+- 200 groups made 198,000/s at 2 million keys, 144,000 to 163,000 from 6 to 9 million with a dip to 119,000 before, and 99,000 in the last 5 s before the first minute ended.
+- Deleting runs of the key index as ranges was built. Both it and its control ran on a starved host, at 38,000 to 92,000/s, so it was dropped. No rate beyond a minute is known.

@@ -1,4 +1,4 @@
-# Shedding load in the client
+# Shedding load in the client and in the node
 
 ## Problem
 
@@ -73,8 +73,40 @@ against 0 before. Without deadlines the same nodes took 70,000/s from a backlog 
 
 - The first timeout or two of an overload are lost, because late answers are the evidence.
 - Calls that succeed under overload take half of their timeout or more.
-- Other clients than the Go client get only the nodes' backpressure. Uploads, and bulk appends below 257 pending calls, are not shed.
+- Uploads, and bulk appends below 257 pending calls, are not shed.
 - Reads that take over 0.5 s each, such as large pages on a slow link, are limited only to 2,048 starts per second and node.
 - Shedding cannot shorten a latency that does not come from the queue, and it lowers the answer rate, which raises the estimate. On virtual time, with commits of 600 ms
   and a timeout of 1 s, 11,500 of 60,000 appends succeeded, against 40,000 without shedding. Suspending it after late answers from a short queue is untried.
 - A timeout near the unloaded round trip also makes answers late. The client then sheds down to 256 pending appends, without gain.
+
+## In the node
+
+Stubs and HTTP clients still collapsed. The node now runs the same estimator on its small and its bulk appends (`server/append_admission.go`).
+
+| Option | Judgment |
+|---|---|
+| Refuse instead of blocking when the limit on bytes is reached | It breaks loaders that rely on backpressure and have no deadline. |
+| Refuse from the latency of the last answer | It refuses on a long link without any overload, and lags by one round trip. |
+| **The client's estimator, with `timeout_ms` on streams** | Chosen. A stream without the field keeps its backpressure. |
+
+Three nodes with one core each, a timeout of 2 s, four clusters at once on a separate machine. Each run first measures its capacity with a closed loop for 3 s, and then offers
+three times that. Cells are the goodput as a percentage of that capacity, in three runs.
+
+| Load | Before, seconds 6 to 12 | First version, seconds 6 to 12 | Cheap refusals, seconds 6 to 12; 12 to 18 |
+|---|---|---|---|
+| Stream, 20,000 groups | 0, 0, 0 | 24, 63, 66 | 54, 70, 58; 120, 125, 88 |
+| Stream, records of 4 KB | | | 46, 3, 3; 121, 0, 0 |
+| `OrderedAppender`s that are replaced after a failure | 70, 86, 120 | 57, 91, 81 | |
+| Go client, keyed | | | 39, 112, 85; 97, 96, 60 |
+| Small gRPC `Append` calls | 0, 0, 0 | 0, 0, 0 | |
+| Small HTTP appends | 0, 0, 1 | 0, 14, 12 | |
+
+**The last column's host withheld 276 to 698 vCPU-seconds from each run**, so it shows only that a stream recovers, not how well. The first two columns alternated, and lost 6 to 98.
+
+- The first version copied and routed a request before it refused it. The check now comes first, and a refusal takes about a tenth of the node's time.
+- The streams of 4 KB records collapsed twice, with a latency just below the timeout. Probably one starved core could not read 100 MB/s, and the node does not see the wait in front of it.
+- An `OrderedAppender` gains no goodput, because its failure already drops its queue. Its timeouts fell from 20,000 to 26,000 a second to at most 8,000.
+- **Small calls are not shed.** By a profile, gRPC takes two thirds of such a call, so three times the capacity leaves nothing for the rest, and the driver's own process collapsed too.
+  Shedding them only added a fault: when slow commits make some calls late, the estimator mistakes that for a queue. Bulk calls of 100 KB kept their goodput in one run on the shared machine.
+
+The driver is `internal/tools/loadbench`, in the commit "Add the driver that timed overload, keys and conditions".
