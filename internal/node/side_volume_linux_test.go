@@ -57,6 +57,7 @@ func TestFullSideVolumeRefusesOnlyPayloads(t *testing.T) {
 			require.NoError(t, os.Truncate(n.options.SideDirectory+".filler", 64<<20))
 		}
 		waitUntil(t, "a payload is accepted", func() bool { _, err := g.tryAppend(records[0], nil); return err == nil })
+		g.requireRecordsOnAll(uint64(len(records)), append(repeatRecord(100, 100_000), records[0])...)
 		c.requireCleanStop()
 	}, withTwoFileSystems)
 }
