@@ -18,6 +18,18 @@ type groupCache struct {
 	released      map[string]weak.Pointer[Group]
 	// sweepLength is the length of released from which its collected handles are dropped.
 	sweepLength int
+	// pinned holds the handles with an abandoned append. Only their producer keeps a delayed attempt of it from following a later append.
+	pinned map[*Group]struct{}
+}
+
+// pin keeps group until it is deleted.
+func (c *groupCache) pin(group *Group) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pinned == nil {
+		c.pinned = map[*Group]struct{}{}
+	}
+	c.pinned[group] = struct{}{}
 }
 
 // find returns nil if name has no handle.
@@ -71,6 +83,7 @@ func (c *groupCache) releaseOlder() {
 func (c *groupCache) remove(group *Group) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	delete(c.pinned, group)
 	if c.findLocked(group.name) == group {
 		c.removeLocked(group.name)
 	}

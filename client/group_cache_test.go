@@ -32,3 +32,23 @@ func TestClientHoldsOnlyUsedAndRecentHandles(t *testing.T) {
 	c.groups.remove(used)
 	require.Same(t, successor, c.groups.find("used"))
 }
+
+func TestHandleWithAnAbandonedAppendKeepsItsProducer(t *testing.T) {
+	c, err := New(Config{Addresses: []string{"127.0.0.1:1"}}) // No call dials it.
+	require.NoError(t, err)
+	defer c.Close()
+	openGroup := func(name string) *Group { return c.registerGroup(name, &api.Route{GroupId: 2}) }
+	abandonAppend := func(p *pipeline) (producerID uint64) {
+		p.head = &batch{sequence: 1, isUnknown: true}
+		p.tail = p.head
+		p.remove(p.head)
+		return p.producerID
+	}
+	producerID := abandonAppend(&openGroup("abandoned").appends)
+	for index := range 3 * recentGroupCount {
+		openGroup(fmt.Sprint("dropped-", index))
+	}
+	runtime.GC()
+	require.Nil(t, c.groups.find("dropped-0"))
+	require.Equal(t, producerID, openGroup("abandoned").appends.producerID)
+}

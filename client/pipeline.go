@@ -179,6 +179,9 @@ func (p *pipeline) remove(b *batch) {
 		p.unsent = b.next
 	}
 	if b.mayBeInLog() {
+		if p.abandonedSequence == 0 {
+			p.group.client.groups.pin(p.group)
+		}
 		p.abandonedSequence = max(p.abandonedSequence, b.sequence)
 	}
 	if b.requestID != 0 {
