@@ -30,10 +30,10 @@ func TestWALGrowsInStepsAndKeepsItsRecords(t *testing.T) {
 		}
 		require.Len(t, sizes, len(expected)/walExtensionBytes+1)
 		large := bytes.Repeat([]byte("large record"), walStepBytes/5)
+		expected = append(expected, large...) // With -race, vfs.MemFS alters the argument of Write.
 		count, err := file.Write(large)
 		require.NoError(t, err)
 		require.Equal(t, len(large), count)
-		expected = append(expected, large...)
 		require.NoError(t, file.Close())
 
 		reader, err := fs.Open(path)
