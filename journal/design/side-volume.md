@@ -43,4 +43,4 @@ The origin alone is not enough, because a refused start records the new one. A c
 
 ## Not measured
 
-The gain has not been timed: neither on a real second device, nor with the log on tmpfs as an upper bound (`bench --dir /dev/shm --side-dir DIR`).
+The gain has not been timed on a real second device. [With the log on tmpfs](where-the-time-goes.md#the-same-at-commit-f0e027b3), an upper bound, the full load stays inside the latency bound.

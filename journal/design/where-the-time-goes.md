@@ -112,3 +112,40 @@ and the model had 584 to 816 MiB/s at 11 to 15 ms. Neither the seconds' latencie
 
 Not measured: an admitted upload's split between the client, the followers and the disk; CPU time of leaders and followers apart; the model over 60 s.
 600,000 writes/s, uniform writes and the peers were planned, but the release's slow verification used their time.
+
+### The same at commit f0e027b3
+
+The same script and kind of VM, three rounds that alternate with a8ff57eb. No host was starved: it withheld 5, 3 and 3 vCPU-seconds from this commit's rounds, and 7, 23 and 7 from the release's.
+Each cell has the three runs of 60 s.
+
+| | Main job | a8ff57eb | Full load | a8ff57eb |
+|---|---|---|---|---|
+| **Goodput,** MiB/s | 722, 665, 721 | 653, 498, 531 | 372, 395, 407 | 187, 203, 172 |
+| Its lowest third of the window | 696, 631, 693 | 457, 496, 521 | 279, 296, 248 | 63, 88, 99 |
+| **Limit,** MiB/s: model | 898, 861, 837 | 1,268, 780, 757 | 886, 848, 803 | 1,199, 715, 686 |
+| Probe | 1,278, 1,127, 1,146 | 1,752, 1,100, 1,047 | | |
+| **One import,** s: median | 8.8, 9.5, 10.0 | 9.4, 14.7, 11.5 | 17.6, 16.8, 13.0 | 15.0, 16.2, 14.7 |
+| p99 | 19, 18, 17 | 29, 21, 26 | 29, 29, 38 | 46, 51, 60 |
+| **One small write,** ms: median | 11.8, 11.8, 11.5 | 6.7, 6.7, 8.2 | 15.0, 15.7, 15.7 | 8.7, 9.6, 9.3 |
+| p99 | 21, 22, 20 | 26, 29, 19 | 43, 39, 377 | 37, 209, 48 |
+| p99.9 | 27, 31, 24 | 51, 101, 25 | 69, 71, 762 | 67, 446, 77 |
+| p99 before the imports | 9, 9, 9 | 5, 5, 6 | 17, 17, 17 | 32, 15, 12 |
+| p99 of the median second | | | 31, 29, 29 | 30, 29, 30 |
+| p99 of the worst second | | | 86, 95, 823 | 93, 528, 83 |
+| Seconds with a p99 above 50 ms | | | 8, 4, 11 | 4, 6, 13 |
+| **Cores** of all nodes | 4.3, 4.0, 4.0 | 7.8, 7.3, 7.6 | 6.6, 6.6, 6.5 | 17.0, 17.4, 17.4 |
+| Idle share of the machine, % | 83, 84, 84 | 68, 70, 69 | 74, 74, 74 | 36, 34, 34 |
+| **The disk:** time with a request in flight, % | 93, 92, 93 | 95, 94, 96 | 83, 86, 86 | 85, 87, 88 |
+| MiB/s written | 2,196, 2,045, 2,204 | 2,022, 1,566, 1,639 | 1,292, 1,358, 1,403 | 788, 803, 709 |
+| MiB/s discarded | 100, 100, 94 | 129, 88, 102 | 142, 102, 104 | 169, 175, 173 |
+| Flushes/s | 814, 800, 812 | 2,225, 2,033, 1,624 | 846, 737, 760 | 1,916, 1,705, 1,770 |
+| Time in which a node's disk bound held bulk writes back, % | 97, 97, 97 | 100, 100, 100 | 87, 95, 94 | 93, 98, 95 |
+| **A leader's time for an upload,** mean, s | 9.5, 10.1, 9.3 | 9.5, 13.3, 12.5 | 16.5, 16.8, 15.8 | 20.7, 19.8, 18.5 |
+| Mean wait for admission, s | 8.4, 8.9, 8.3 | 8.4, 11.7, 11.1 | 15.2, 15.0, 14.2 | 20.7, 18.6, 18.5 |
+| Mean wait of a chunk for the disk, ms | 21, 21, 20 | 18, 24, 26 | 36, 36, 36 | 59, 65, 71 |
+
+The disk is still the limit. The full load misses the bound even in its median second, so [the disk's slow phases](full-load-tail.md) are not its only obstacle.
+With the log on tmpfs and the side files on the same disk, it had 808, 811 and 781 MiB/s at a p99 of 14 ms over 25 s, and no second's p99 was above 17 ms. That is an upper bound for a second device,
+and its window is shorter: the first 20 s on the shared disk had 472, 457 and 543 MiB/s.
+
+The time sufficed for only two runs with linking consumers and one with 600,000 writes/s. Uniform writes and the peers were not measured.
