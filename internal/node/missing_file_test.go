@@ -33,7 +33,7 @@ func (g testGroup) stageWithMissingFile(leader, follower *testNode, data []byte)
 func (n *testNode) removeSideFiles(suffix string) (removedCount int) {
 	for _, name := range n.listSideFiles() {
 		if strings.HasSuffix(name, suffix) {
-			require.NoError(n.cluster.t, n.baseFS.Remove(n.options.Directory+"/side/"+name))
+			require.NoError(n.cluster.t, n.baseFS.Remove(n.getPath("side/"+name)))
 			removedCount++
 		}
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"io"
 	"testing"
 	"time"
 
@@ -23,7 +24,12 @@ func (n *testNode) hasIntactSideFile(data []byte) bool {
 	if len(names) != 1 {
 		return false
 	}
-	content, err := n.directory.ReadFile("side/" + names[0])
+	file, err := n.directory.FS().Open(n.directory.JoinSide(names[0]))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
 	return err == nil && bytes.Equal(content, data)
 }
 
@@ -68,7 +74,7 @@ func TestMissingFileIsFetchedOnceAPeerIsReachable(t *testing.T) {
 		g, data := createGroupWithPayload(c)
 		damaged := c.nodes[2]
 		damaged.stop()
-		require.NoError(t, damaged.baseFS.Remove("/data/side/"+damaged.listSideFiles()[0]))
+		require.NoError(t, damaged.baseFS.Remove(damaged.getPath("side/"+damaged.listSideFiles()[0])))
 		report, err := Fsck(damaged.baseFS, "/data")
 		require.NoError(t, err)
 		require.Equal(t, uint64(1), report.DanglingCount)
@@ -103,7 +109,7 @@ func TestRecordDamagedEverywhereDoesNotCutTheLog(t *testing.T) {
 // The cap already counts the damaged file, and leaves no room for a second one of its size.
 func TestSideFileIsRepairedAtTheDiskLimit(t *testing.T) {
 	for name, damage := range map[string]func(n *testNode, name string){
-		"missing": func(n *testNode, name string) { require.NoError(n.cluster.t, n.baseFS.Remove("/data/side/"+name)) },
+		"missing": func(n *testNode, name string) { require.NoError(n.cluster.t, n.baseFS.Remove(n.getPath("side/"+name))) },
 		"altered": func(n *testNode, name string) { n.writeFile("side/"+name, 0, []byte("altered")) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -116,7 +122,7 @@ func TestSideFileIsRepairedAtTheDiskLimit(t *testing.T) {
 					_, _ = g.readRecord(n, 0, api.Consistency_CONSISTENCY_FOLLOWER) // The read finds the damage.
 					return n.hasIntactSideFile(data)
 				})
-				waitUntil(t, "the file counts once", func() bool { return n.files.GetSpace().UsedBytes/(8<<20) == 1 && n.files.GetSpace().PendingBytes == 0 })
+				waitUntil(t, "the file counts once", func() bool { return n.files.GetNodeSpace().UsedBytes/(8<<20) == 1 && n.files.GetNodeSpace().PendingBytes == 0 })
 			}, func(n *testNode) { n.options.MaxDiskBytes = 16 << 20 })
 		})
 	}

@@ -29,6 +29,9 @@ func TestWithSideDirectory(t *testing.T) {
 		TestFirstImportSurvivesPowerLossOfAllNodes, TestPowerLossAtEveryOperationOfAStartOnAFullDisk, TestDiskFilledByAnotherProgram,
 		TestRestartAndTruncateOnFullFileSystem, TestRestartAndTruncateAtDiskLimit, TestRestartAndTruncateWithoutFreeInodes,
 		TestLostStoreIsReplacedOnFullFileSystem, TestFullFollowerStoresMissedRecordsInItsFreeReserve, TestPeersSeeAStoreOverItsQuotaAsRefusingImports,
+		TestSideFileIsRepairedAtTheDiskLimit, TestFullDiskAtTheRenameOfASideFileOnlyDelaysTheCommit, TestLeaderWhoseSideFilesGetNoSpaceHandsOver,
+		TestTruncationCommitsWithAFullFollowerThatMissedAnAppend, TestTwoFullFollowersOfFiveCompleteAMajority, TestFailedSyncThenStartOnAFullDiskThenPowerLoss,
+		TestCrashBeforeTheRepairOfAFileMissingAtItsLink, TestCrashThatLosesTheCommitIndexOfAMissingFileLosesNoRecord,
 	} {
 		t.Run(filepath.Ext(runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name())[1:], test)
 	}

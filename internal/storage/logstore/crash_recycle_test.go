@@ -6,7 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/storage/faultfs"
@@ -72,10 +71,9 @@ func TestPowerLossAtEveryOperationOnRecycledFiles(t *testing.T) {
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, scenario := range recyclingScenarios {
-		t.Run(scenario.name, func(t *testing.T) {
-			t.Parallel()
+		runOnEachLayout(t, scenario.name, func(t *testing.T, hasSideVolume bool) {
 			synctest.Test(t, func(t *testing.T) {
-				n := newTestNode(t, vfs.NewMem(), 1)
+				n := newCrashTestNode(t, hasSideVolume)
 				n.maxSideBytes = 0
 				n.fs.StartTrace()
 				n.enumerateCrashPoints(scenario.setup, scenario.script)
@@ -97,20 +95,22 @@ func TestPowerLossAtEveryOperationOnRecycledFiles(t *testing.T) {
 func TestPowerLossAtEveryOperationOnCachedFiles(t *testing.T) {
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		n := newTestNode(t, vfs.NewMem(), 1)
-		n.maxSideBytes, n.maxCachedBytes = 0, 10_000
-		n.fs.StartTrace()
-		// Of the two recycled files, d shortens one, and e, which is not cached, extends the other. f is a new file.
-		n.enumerateCrashPoints(logWithImports, `
+	runOnEachLayout(t, "append", func(t *testing.T, hasSideVolume bool) {
+		synctest.Test(t, func(t *testing.T) {
+			n := newCrashTestNode(t, hasSideVolume)
+			n.maxSideBytes, n.maxCachedBytes = 0, 10_000
+			n.fs.StartTrace()
+			// Of the two recycled files, d shortens one, and e, which is not cached, extends the other. f is a new file.
+			n.enumerateCrashPoints(logWithImports, `
 			upload g2
 			truncate g2 before=5
 			commit
 			append g3 index=4 term=2 @d:4500 @e:20000 @f:9000
 			commit
 			close`)
-		require.Len(t, slices.DeleteFunc(n.fs.TakeTrace(), func(event faultfs.Event) bool {
-			return event.Operation != faultfs.OperationRename || path.Ext(event.NewPath) != ".staged"
-		}), 2, "reused files")
+			require.Len(t, slices.DeleteFunc(n.fs.TakeTrace(), func(event faultfs.Event) bool {
+				return event.Operation != faultfs.OperationRename || path.Ext(event.NewPath) != ".staged"
+			}), 2, "reused files")
+		})
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/internal/storage/disk"
@@ -102,9 +101,8 @@ func TestPowerLossAtEveryOperationOnSegments(t *testing.T) {
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, scenario := range segmentScenarios {
-		t.Run(scenario.name, func(t *testing.T) {
-			t.Parallel()
-			n := newTestNode(t, vfs.NewMem(), 1)
+		runOnEachLayout(t, scenario.name, func(t *testing.T, hasSideVolume bool) {
+			n := newCrashTestNode(t, hasSideVolume)
 			n.maxMainBytes, n.crashImageCount = smallSegmentsDiskBytes, *imagesPerCrashPoint
 			// On a slow machine the maintenance's timer would recycle segments first, and none would be new.
 			n.disableMaintenance = scenario.name == "new segments"
@@ -127,9 +125,8 @@ func TestPowerLossAtEveryOperationOnEntriesOfFormat1(t *testing.T) {
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, scenario := range crashScenarios {
-		t.Run(scenario.name, func(t *testing.T) {
-			t.Parallel()
-			n := newTestNode(t, vfs.NewMem(), 1)
+		runOnEachLayout(t, scenario.name, func(t *testing.T, hasSideVolume bool) {
+			n := newCrashTestNode(t, hasSideVolume)
 			n.crashImageCount = *imagesPerCrashPoint
 			n.enumerateCrashPoints(strings.ReplaceAll(scenario.setup, "commit", "commit\nformat1"), scenario.script)
 		})

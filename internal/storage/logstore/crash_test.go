@@ -21,9 +21,10 @@ import (
 
 // crashImage is a disk after power loss, with the states that each group may be in.
 type crashImage struct {
-	fs          *vfs.MemFS
-	description string
-	candidates  map[uint64][]modelLog
+	fs            *vfs.MemFS
+	description   string
+	candidates    map[uint64][]modelLog
+	hasSideVolume bool
 }
 
 // crashRecorder collects the distinct crash images of a node.
@@ -65,7 +66,7 @@ func (r *crashRecorder) recordImages(crashPoint string, imageCount int) {
 		}
 		if !r.seen[hasher.Sum64()] {
 			r.seen[hasher.Sum64()] = true
-			r.unchecked = append(r.unchecked, crashImage{image, fmt.Sprintf("seed %d, %s", r.seed, crashPoint), candidates})
+			r.unchecked = append(r.unchecked, crashImage{image, fmt.Sprintf("seed %d, %s", r.seed, crashPoint), candidates, r.node.hasSideVolume})
 		}
 	}
 }
@@ -117,6 +118,7 @@ func checkCrashImage(t *testing.T, image crashImage) {
 		}
 	}()
 	n := newTestNode(t, image.fs, 1)
+	n.hasSideVolume = image.hasSideVolume
 	if len(image.candidates) > 0 {
 		n.models = matchUnrepairedImage(t, image)
 	}
@@ -279,11 +281,29 @@ func TestPowerLossAtEveryOperation(t *testing.T) {
 	skipEnumerationInRaceBuild(t)
 	t.Parallel()
 	for _, scenario := range crashScenarios {
-		t.Run(scenario.name, func(t *testing.T) {
-			t.Parallel()
-			newTestNode(t, vfs.NewMem(), 1).enumerateCrashPoints(scenario.setup, scenario.script)
+		runOnEachLayout(t, scenario.name, func(t *testing.T, hasSideVolume bool) {
+			newCrashTestNode(t, hasSideVolume).enumerateCrashPoints(scenario.setup, scenario.script)
 		})
 	}
+}
+
+// runOnEachLayout runs test as two parallel subtests: on a node with one volume, and on a node with a side volume.
+func runOnEachLayout(t *testing.T, name string, test func(t *testing.T, hasSideVolume bool)) {
+	for suffix, hasSideVolume := range map[string]bool{"": false, " on two volumes": true} {
+		t.Run(name+suffix, func(t *testing.T) {
+			t.Parallel()
+			test(t, hasSideVolume)
+		})
+	}
+}
+
+// newCrashTestNode returns a node that is not open yet. With a side volume it records fewer images at each crash point, which bounds the test's time.
+func newCrashTestNode(t *testing.T, hasSideVolume bool) *testNode {
+	n := newTestNode(t, vfs.NewMem(), 1)
+	if n.hasSideVolume = hasSideVolume; hasSideVolume {
+		n.crashImageCount = *imagesPerCrashPoint
+	}
+	return n
 }
 
 // enumerateCrashPoints checks crash images before each operation of script.

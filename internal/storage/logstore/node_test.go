@@ -27,8 +27,10 @@ import (
 const (
 	dataDirectory = "/node/data"
 	sideDirectory = dataDirectory + "/side"
-	testDiskBytes = 64 << 20
-	testTimeout   = time.Minute
+	// sideVolumeDirectory holds side/ if testNode.hasSideVolume is set.
+	sideVolumeDirectory = "/bulk/files"
+	testDiskBytes       = 64 << 20
+	testTimeout         = time.Minute
 )
 
 // testNode is a log store and a side store on the fault layer, with a model of every group.
@@ -56,6 +58,8 @@ type testNode struct {
 	// crashImageCount, if set, replaces the default number of images at each crash point.
 	crashImageCount    int
 	disableMaintenance bool
+	// hasSideVolume puts the side files on a device of their own, as --side-dir does.
+	hasSideVolume bool
 
 	mutex sync.Mutex
 	// candidates holds each group's last acknowledged state, then the state after each later write.
@@ -83,7 +87,11 @@ func startTestNode(t *testing.T) *testNode {
 }
 
 func (n *testNode) openSideStore() *sidestore.Store {
-	files, err := sidestore.Open(sidestore.Config{FS: n.fs, Directory: dataDirectory, MaxDiskBytes: n.maxSideBytes, MaxCachedBytes: n.maxCachedBytes})
+	config := sidestore.Config{FS: n.fs, Directory: dataDirectory, MaxDiskBytes: n.maxSideBytes, MaxCachedBytes: n.maxCachedBytes}
+	if n.hasSideVolume {
+		config.SideDirectory, config.HasSideDevice = sideVolumeDirectory, true
+	}
+	files, err := sidestore.Open(config)
 	require.NoError(n.t, err)
 	return files
 }
@@ -255,10 +263,18 @@ func readFile(fs vfs.FS, path string) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
+// findSideDirectory returns the path of side/, which only one of the two volumes has.
+func findSideDirectory(fs vfs.FS) string {
+	if _, err := fs.Stat(sideDirectory); err == nil {
+		return sideDirectory
+	}
+	return fs.PathJoin(sideVolumeDirectory, sidestore.DirectoryName)
+}
+
 // newFileChecker compares a side file with the bytes that the test staged. It bypasses the side store.
 func newFileChecker(fs vfs.FS) FileChecker {
 	return func(reference sidestore.Reference) (uint64, error) {
-		data, err := readFile(fs, sideDirectory+"/"+reference.Name.String())
+		data, err := readFile(fs, findSideDirectory(fs)+"/"+reference.Name.String())
 		if err == nil && !bytes.Equal(data, makePayload(strings.TrimSpace(string(reference.PayloadInfo.UploadId)))) {
 			err = fmt.Errorf("its %d bytes differ from the payload", len(data))
 		}
@@ -292,7 +308,7 @@ func (n *testNode) requireConsistent() {
 }
 
 func (n *testNode) listSideFiles() []string {
-	names, err := n.fs.List(sideDirectory)
+	names, err := n.fs.List(findSideDirectory(n.fs))
 	require.NoError(n.t, err)
 	return names
 }
