@@ -122,7 +122,9 @@ func TestSideFileIsRepairedAtTheDiskLimit(t *testing.T) {
 					_, _ = g.readRecord(n, 0, api.Consistency_CONSISTENCY_FOLLOWER) // The read finds the damage.
 					return n.hasIntactSideFile(data)
 				})
-				waitUntil(t, "the file counts once", func() bool { return n.files.GetNodeSpace().UsedBytes/(8<<20) == 1 && n.files.GetNodeSpace().PendingBytes == 0 })
+				waitUntil(t, "the file counts once", func() bool {
+					return n.files.GetNodeSpace().UsedBytes/(8<<20) == 1 && n.files.GetNodeSpace().PendingBytes == 0
+				})
 			}, func(n *testNode) { n.options.MaxDiskBytes = 16 << 20 })
 		})
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,6 +19,7 @@ import (
 	"github.com/milvale/sidelog/internal/pb"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/storage/identity"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 func withSideDirectory(n *testNode) { n.options.SideDirectory = n.options.Directory + ".side" }
@@ -80,7 +82,7 @@ func TestSideFilesMoveAndStayWithoutTheOption(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		g, n := c.createGroup(), c.nodes[2]
 		records, storeID, former := g.appendPayloads(0, 2), n.StoreID(), n.options.Directory
-		for _, directory := range []string{former + ".first", former + ".second", n.options.Directory} {
+		for _, directory := range []string{former + ".first", former + ".second", former + ".first", former, former + ".second", former} {
 			n.options.SideDirectory = directory
 			n.restart()
 			n.options.SideDirectory = ""
@@ -91,7 +93,13 @@ func TestSideFilesMoveAndStayWithoutTheOption(t *testing.T) {
 			require.Zero(t, n.files.GetStats().SyncedBytes, "the node has fetched files again")
 			records = append(records, g.appendPayloads(uint64(len(records)), 1)...)
 			require.Len(t, n.listSideFiles(), len(records))
-			n.requireNoSideFiles(former)
+			if former == n.options.Directory {
+				n.requireNoSideFiles(former)
+			} else {
+				names, err := n.baseFS.List(former + "/side")
+				require.NoError(t, err)
+				require.Len(t, names, len(records)-1, "files in the former side directory")
+			}
 			former = directory
 		}
 		require.Zero(t, n.directory.GetRecord().SideID)
@@ -128,6 +136,8 @@ func TestMoveOfSideFilesSurvivesEveryCrash(t *testing.T) {
 				for index := 0; len(images) > 0; index++ {
 					config.FS, config.SideDirectory = <-images, []string{move[1], move[1], "", move[0]}[(index+index/4)%4]
 					description := fmt.Sprintf("image %d with --side-dir %q", index, config.SideDirectory)
+					// A side directory keeps its files once the record has named it.
+					hasBeenCurrent := identity.ReadSideDirectory(config.FS, config.Directory) == move[1]
 					reopened, err := Open(config)
 					require.NoError(t, err, description)
 					require.Equal(t, n.StoreID(), reopened.StoreID(), description)
@@ -139,7 +149,11 @@ func TestMoveOfSideFilesSurvivesEveryCrash(t *testing.T) {
 					require.EqualValues(t, recordCount, report.SideFileCount, description)
 					for _, directory := range move {
 						names, _ := config.FS.List(directory + "/side")
-						require.True(t, directory+"/side" == current || len(names) == 0, "%s: %s keeps %q", description, directory, names)
+						if directory == "/first" && move[0] == directory {
+							require.Len(t, names, recordCount, description)
+						} else if directory+"/side" != current && (directory == config.Directory || !hasBeenCurrent) {
+							require.Empty(t, names, "%s: %s", description, directory)
+						}
 					}
 				}
 			}, func(n *testNode) { n.options.SideDirectory = move[0] })
@@ -165,6 +179,32 @@ func TestFailedMoveLeavesTheSideFiles(t *testing.T) {
 		c.stopNodes()
 		n.start()
 		require.Len(t, n.listSideFiles(), len(records))
+		c.requireCleanStop()
+	})
+}
+
+func TestStopInterruptsAMoveOfSideFiles(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		const recordCount = 20
+		c.createGroup().appendPayloads(0, recordCount)
+		c.stopNodes()
+		n := c.nodes[2]
+		withSideDirectory(n)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		n.faults.SetObserver(func(event faultfs.Event) {
+			if event.Operation == faultfs.OperationLink {
+				cancel()
+			}
+		})
+		config := n.options
+		config.MoveContext = ctx
+		_, err := Open(config)
+		require.ErrorIs(t, err, context.Canceled)
+		require.Less(t, len(n.listSideFiles()), recordCount/2)
+		n.start()
+		require.Len(t, n.listSideFiles(), recordCount)
+		n.requireNoSideFiles(n.options.Directory)
 		c.requireCleanStop()
 	})
 }
@@ -433,4 +473,112 @@ func TestMaxDiskCoversBothVolumes(t *testing.T) {
 		require.Equal(t, status.DiskUsedBytes, status.DataVolume.UsedBytes+status.SideVolume.UsedBytes)
 		require.EqualValues(t, maxDiskBytes, status.DiskUsedBytes+status.DiskAvailableBytes)
 	}, withSideDirectory, func(n *testNode) { n.options.MaxDiskBytes = maxDiskBytes })
+}
+
+// A start would advance the owner file, after which the original is refused as older and its files are truncated.
+func TestCopiedNodeUsesTheSideVolumeOnlyIfTheOptionNamesIt(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.createGroup().appendPayloads(0, 1)
+		c.stopNodes()
+		n := c.nodes[2]
+		original := n.options
+		n.cloneTree(original.Directory, original.Directory+".copy")
+		n.cloneTree(original.Directory, original.Directory+".lost")
+		directory, err := identity.OpenUnchanged(n.baseFS, original.Directory+".lost")
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(directory.MarkLost(), directory.Close()))
+		for _, suffix := range []string{".copy", ".copy", ".lost", ".lost"} {
+			n.options.Directory, n.options.SideDirectory = original.Directory+suffix, ""
+			n.requireRefusedStart("may still belong to the original")
+		}
+		n.options = original
+		n.start()
+		require.False(t, n.directory.GetRecord().MayBeOutdated)
+		n.stop()
+
+		n.options.Directory += ".moved"
+		n.cloneTree(original.Directory, n.options.Directory)
+		n.start()
+		n.options.SideDirectory = ""
+		n.restart()
+		require.Equal(t, 1, n.files.GetStats().FileCount)
+		require.Zero(t, n.GetStatus().DamagedFileCount)
+	}, withRealDirectory, withSideDirectory)
+}
+
+// An in-memory directory has no origin, so its clone is an exact image.
+func TestDiskImageLeavesTheSideFilesOfItsOriginal(t *testing.T) {
+	for _, sideDirectory := range []string{"/image.side", "/image"} {
+		runCluster(t, func(t *testing.T, c *testCluster) {
+			c.createGroup().appendPayloads(0, 2)
+			c.stopNodes()
+			n := c.nodes[2]
+			original, names := n.options, n.listSideFiles()
+			n.cloneTree(original.Directory, "/image")
+			n.options.Directory, n.options.SideDirectory = "/image", sideDirectory
+			n.start()
+			require.Equal(t, names, n.listSideFiles())
+			n.stop()
+			n.options = original
+			n.start()
+			require.Equal(t, names, n.listSideFiles())
+		}, withSideDirectory)
+	}
+}
+
+// The image's record names as obsolete the volume that the original has adopted since.
+func TestImageOfAnInterruptedMoveLeavesTheSideFilesOfItsOriginal(t *testing.T) {
+	for _, sideDirectory := range []string{"", "/image.side", "/data.side"} {
+		runCluster(t, func(t *testing.T, c *testCluster) {
+			c.createGroup().appendPayloads(0, 2)
+			c.stopNodes()
+			n := c.nodes[2]
+			names := n.listSideFiles()
+			withSideDirectory(n)
+			n.faults = faultfs.New(n.baseFS, 1)
+			images := make(chan vfs.FS, len(names))
+			n.faults.SetObserver(func(event faultfs.Event) {
+				if event.Operation == faultfs.OperationLink {
+					images <- n.takeCrashImage(0)
+				}
+			})
+			n.open()
+			n.stop()
+			_, err := vfs.Clone(<-images, n.baseFS, n.options.Directory, "/image")
+			require.NoError(t, err)
+
+			config := n.options
+			config.FS, config.Directory, config.SideDirectory = crossDeviceFS{faultfs.New(n.baseFS, 1)}, "/image", sideDirectory
+			image, err := Open(config)
+			if sideDirectory == n.options.SideDirectory {
+				require.ErrorContains(t, err, "is an older copy than its side directory")
+			} else {
+				require.NoError(t, err)
+				require.NoError(t, image.Close())
+			}
+			require.Equal(t, names, n.listSideFiles())
+			n.start()
+			require.Zero(t, n.GetStatus().DamagedFileCount)
+		})
+	}
+}
+
+// The stalled rename stands for the interval between two renames of the owner file.
+func TestImageFromJustBeforeACrashDeletesNoSideFile(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		g, n := c.createGroup(), c.nodes[2]
+		time.Sleep(time.Second)
+		n.setFaults(faultfs.Faults{Rules: []faultfs.Rule{{Operations: []faultfs.Operation{faultfs.OperationRename}, PathPattern: identity.OwnerFilePrefix + "*", Stall: true}}})
+		image := n.takeCrashImage(0)
+		g.appendPayloads(0, 1)
+		_, err := vfs.Clone(n.baseFS, image, n.options.SideDirectory, n.options.SideDirectory)
+		require.NoError(t, err)
+		c.stopNodes()
+		n.baseFS, n.faults = image, faultfs.New(image, 1)
+		var violation error
+		if n.tryOpen() == nil && len(n.listSideFiles()) == 0 {
+			violation = errors.New("the start of an older data directory has deleted a newer side file")
+		}
+		knownbug.ExpectFailure(t, "An image of the data volume from just before a crash", violation)
+	}, withSideDirectory)
 }

@@ -31,7 +31,7 @@ type instance struct {
 	stopping chan struct{}
 }
 
-func (s *server) openInstance() (*instance, error) {
+func (s *server) openInstance(ctx context.Context) (*instance, error) {
 	config := &s.config
 	opened, err := node.Open(node.Config{
 		Directory:     config.Directory,
@@ -48,6 +48,7 @@ func (s *server) openInstance() (*instance, error) {
 		},
 		OnRevocation:   s.revokeCertificates,
 		SideDirectory:  config.SideDirectory,
+		MoveContext:    ctx,
 		StampDirectory: config.StampDirectory,
 		TrustsDisk:     config.TrustsDisk,
 		MountID:        config.FaultMountID,

@@ -191,8 +191,11 @@ func newServer(config Config) (*server, error) {
 // runInstance opens the store and serves it until ctx ends or the store fails.
 func (s *server) runInstance(ctx context.Context, beginExit context.CancelCauseFunc) error {
 	startTime := time.Now()
-	current, err := s.openInstance()
-	if err != nil {
+	current, err := s.openInstance(ctx)
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		s.config.Logger.Info("stopped during the start", "cause", err)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	s.instance.Store(current)

@@ -52,7 +52,7 @@ func TestResponseNamesTheClusterThatTheNodeJoinedDuringTheRequest(t *testing.T) 
 
 	s, err := newServer(config)
 	require.NoError(t, err)
-	joined, err := s.openInstance()
+	joined, err := s.openInstance(t.Context())
 	require.NoError(t, err)
 	defer func() { require.NoError(t, joined.close()) }()
 	for name, respond := range map[string]func(http.ResponseWriter){

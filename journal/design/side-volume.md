@@ -37,9 +37,26 @@ volume the files that the current one has too. Undoing and finishing are thus th
 
 An interrupted move starts again from the first file. Skipping files of the right size would trust a partial `rsync` of recycled files, and then delete the source.
 
-A review on real processes found that a copy of the data directory, started with a side directory of its own, moved the original's files away, even if the
-start was then refused as older. The source now stays if the main store is lost, has another origin or is behind the owner file, or if the target has an owner file.
-The origin alone is not enough, because a refused start records the new one. A current disk image with an empty target still moves the files.
+## Copies and images of the data directory
+
+A copy's record names the volumes of its original. A review on real processes found that a copy, started with a side directory of its own, moved the original's
+files away. The first fix looked for signs of a copy, and an exact image has none. Each row was reproduced by a test before its change.
+
+| Fault | Change | Rejected |
+|---|---|---|
+| An image with an empty `--side-dir` emptied the original's volume. | No move removes files from a former side directory. The operator does. | The mount ID as proof of the original: a reboot changes it, and `--trust-disk` replaces it. |
+| An image of an interrupted move undid that move, and so emptied the volume that the original had adopted since. | The undo requires that the target has only the owner files that the move gave it. A move compares the target's owner file with the main store before it copies. | No undo after a crash: a target that was too small would stay full. |
+| A file copy without `--side-dir` took the volume over, after which the original was refused as older. | It is refused until the option names a directory. The check precedes the record's new origin, so it holds at every start. | Refusing the same path too: that is how a data directory moves to a new disk. |
+| SIGTERM waited for the move, for up to 40 s. | The copy ends after the running files, and the next start undoes it. | |
+| An image from between two renames of the owner file passes. | None. It is a known issue with a test. | A rename after each commit with a new reference: small writes of that commit would wait for the other device's journal, and a power loss would need a sync too. |
+
+An exact image that is started with the original's side directory remains a limit.
+
+## Tests on two volumes
+
+The four crash enumerations of `logstore` run on both layouts. With a side volume they check about 6,800 images at 4,900 crash points, which adds 40 CPU-seconds to 175.
+They found no fault, which was likely: the fault layer has always lost each directory's changes independently. In one run of 77 tests of `node` about full disks and crashes with a side directory,
+the only failures were paths in test helpers. Seventeen of them now run on both layouts.
 
 ## Not measured
 

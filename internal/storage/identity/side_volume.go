@@ -7,9 +7,13 @@ package identity
 //
 // An empty mount point cannot be told from a new disk, so a start never creates side/ on the recorded volume.
 // A side/ without an owner file is the operator's statement that the volume belongs to this node.
+//
+// A copy or an image of the data directory names the same volumes as its original, and an image cannot be told from it.
+// A move therefore removes files only from the data directory, or from a target that no start has bound since.
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -122,7 +126,7 @@ func (d *Directory) lockSideVolume(name string) (v sideVolume, err error) {
 		}
 	}
 	v.owners, err = d.listOwners(v.path)
-	if index := slices.IndexFunc(v.owners, func(o ownerName) bool { return o.sideID != d.GetRecord().SideID }); index >= 0 {
+	if index := slices.IndexFunc(v.owners, func(o ownerName) bool { return o.sideID != d.findSideID(&v) }); index >= 0 {
 		err = fmt.Errorf("the side directory %s belongs to store %016x, and %s does not hold that store: check both paths and their mounts; "+
 			"if that store is lost, remove %s to hand its files to this node", v.path, v.owners[index].storeID, d.path, d.fs.PathJoin(v.path, v.owners[index].String()))
 	}
@@ -131,6 +135,15 @@ func (d *Directory) lockSideVolume(name string) (v sideVolume, err error) {
 		return sideVolume{path: v.path}, err
 	}
 	return v, nil
+}
+
+// findSideID returns Record.SideID. That is 0 after a move back to the data directory, so a former volume v of this store then supplies it.
+func (d *Directory) findSideID(v *sideVolume) uint64 {
+	record := d.GetRecord()
+	if index := slices.IndexFunc(v.owners, func(o ownerName) bool { return o.storeID == record.StoreID }); index >= 0 {
+		return cmp.Or(record.SideID, v.owners[index].sideID)
+	}
+	return record.SideID
 }
 
 func (d *Directory) checkSideLayout(path string) error {
@@ -143,8 +156,19 @@ func (d *Directory) checkSideLayout(path string) error {
 	return nil
 }
 
-// openSideVolume locks the recorded volume. If requestedPath is neither "" nor that volume, the files move there.
-func (d *Directory) openSideVolume(requestedPath string) (err error) {
+// checkCopyNamesSideVolume refuses a file copy without requestedPath, because its start would take the volume from its original.
+// It must precede every change of Record.Origin.
+func (d *Directory) checkCopyNamesSideVolume(requestedPath string) error {
+	record, origin := d.GetRecord(), d.readOrigin(logstore.DirectoryName)
+	if requestedPath != "" || record.SideDirectory == "" || !record.HasMainStore || origin == "" || origin == record.Origin {
+		return nil
+	}
+	return fmt.Errorf("%s was copied or restored, and its side directory %s may still belong to the original: "+
+		"set --side-dir to that path if this copy replaces the original, or to an empty directory to copy the files", d.path, record.SideDirectory)
+}
+
+// openSideVolume locks the recorded volume. If requestedPath is neither "" nor that volume, the files move there, unless ctx ends first.
+func (d *Directory) openSideVolume(ctx context.Context, requestedPath string) (err error) {
 	d.side, err = d.lockSideVolume(d.GetSideDirectory())
 	if err == nil {
 		if err := d.removeObsoleteSideFiles(); err != nil {
@@ -165,9 +189,9 @@ func (d *Directory) openSideVolume(requestedPath string) (err error) {
 		return cmp.Or(pathErr, err)
 	case err == nil && d.isSameDirectory(path, d.side.path):
 		d.side.path = path
-		return d.recordSideVolumes(name, "")
+		return d.recordSideVolumes(name, "", &d.side)
 	case err == nil:
-		return d.moveSideFiles(name)
+		return d.moveSideFiles(ctx, name)
 	}
 	// The volume has another mount point now, or the operator has prepared an empty one. An obsolete one has only some of the files.
 	if _, statErr := d.fs.Stat(d.fs.PathJoin(d.resolveSideName(name), sidestore.DirectoryName)); statErr != nil || name == d.GetRecord().ObsoleteSideDirectory {
@@ -177,12 +201,14 @@ func (d *Directory) openSideVolume(requestedPath string) (err error) {
 	if d.side, err = d.lockSideVolume(name); err != nil {
 		return err
 	}
-	return d.recordSideVolumes(name, "")
+	return d.recordSideVolumes(name, "", &d.side)
 }
 
-func (d *Directory) recordSideVolumes(name, obsoleteName string) error {
+// recordSideVolumes takes a missing Record.SideID from v, or generates it.
+func (d *Directory) recordSideVolumes(name, obsoleteName string, v *sideVolume) error {
+	sideID := cmp.Or(d.findSideID(v), NewRandomID())
 	return d.UpdateRecord(func(r *Record) {
-		r.SideDirectory, r.ObsoleteSideDirectory, r.SideID = name, obsoleteName, cmp.Or(r.SideID, NewRandomID())
+		r.SideDirectory, r.ObsoleteSideDirectory, r.SideID = name, obsoleteName, sideID
 		if name == dataDirectoryName {
 			r.SideDirectory = ""
 		}
@@ -194,7 +220,7 @@ func (d *Directory) recordSideVolumes(name, obsoleteName string) error {
 
 // moveSideFiles copies the files while the record names the target as obsolete, and then exchanges the two names.
 // After a crash or a failure at any step, removeObsoleteSideFiles therefore either undoes the move or finishes it.
-func (d *Directory) moveSideFiles(name string) error {
+func (d *Directory) moveSideFiles(ctx context.Context, name string) error {
 	path, formerName := d.resolveSideName(name), cmp.Or(d.GetSideDirectory(), dataDirectoryName)
 	filesPath := d.fs.PathJoin(path, sidestore.DirectoryName)
 	if path != d.path {
@@ -212,39 +238,48 @@ func (d *Directory) moveSideFiles(name string) error {
 	if err != nil {
 		return err
 	}
+	if err := d.checkMoveTarget(&target); err != nil {
+		target.unlock()
+		return err
+	}
 	d.logger.Info("moving the side files", "from", d.side.path, "to", path)
-	keepsSource := d.side.lock != nil && (len(target.owners) > 0 || d.mayBeCopy())
-	if err = d.recordSideVolumes(formerName, name); err == nil {
+	if err = d.recordSideVolumes(formerName, name, &target); err == nil {
 		// The former owner files keep their evidence against an old main store.
 		err = d.addOwners(&target, append([]ownerName{{sideID: d.GetRecord().SideID}}, d.side.owners...))
 	}
 	if err == nil {
-		err = sidestore.CopyFiles(d.fs, d.JoinSide(), filesPath)
+		err = sidestore.CopyFiles(ctx, d.fs, d.JoinSide(), filesPath)
 	}
 	if err != nil {
 		target.unlock()
-		return errors.Join(fmt.Errorf("move the side files from %s, where they remain, to %s: %w", d.side.path, path, err), d.removeObsoleteSideFiles())
+		if ctx.Err() == nil { // A stop leaves the removal of the copies to the next start.
+			err = errors.Join(err, d.removeObsoleteSideFiles())
+		}
+		return fmt.Errorf("move the side files from %s, where they remain, to %s: %w", d.side.path, path, err)
 	}
-	if keepsSource {
-		d.logger.Warn("the former side directory keeps its files, because it may be that of the original of this copy", "path", d.side.path)
+	if d.side.lock != nil {
+		d.logger.Warn("the former side directory keeps its files: remove it unless the original of this data directory uses it", "path", d.side.path)
 		formerName = ""
 	}
 	d.side.unlock()
 	d.side = target
-	if err := d.recordSideVolumes(name, formerName); err != nil {
+	if err := d.recordSideVolumes(name, formerName, &d.side); err != nil {
 		return err
 	}
 	return d.removeObsoleteSideFiles()
 }
 
-// mayBeCopy reports whether the recorded side volume may be that of another data directory, whose record this one has copied.
-func (d *Directory) mayBeCopy() bool {
-	record := d.GetRecord()
-	if !record.HasMainStore {
-		return true // The evidence went with the lost store.
+// checkMoveTarget fails if a later state of the data directory has used target, whose files the move would replace.
+func (d *Directory) checkMoveTarget(target *sideVolume) error {
+	if len(target.owners) == 0 || !d.GetRecord().HasMainStore {
+		return nil
 	}
 	store, err := logstore.Open(logstore.Config{FS: d.fs, Directory: d.path, MustExist: true, ReadOnly: true, Logger: d.logger})
-	return err != nil || errors.Join(d.CheckSideVolume(store), store.Close()) != nil || d.readOrigin(logstore.DirectoryName) != record.Origin
+	if err != nil {
+		// The cause is not wrapped, because logstore.ErrDamaged would make the node repeat this start.
+		return fmt.Errorf("compare the main store with the owner file in %s: %s", target.path, err.Error())
+	}
+	return errors.Join(d.checkOwners(target, store), store.Close())
 }
 
 func (d *Directory) addOwners(v *sideVolume, owners []ownerName) error {
@@ -292,10 +327,14 @@ func (d *Directory) removeObsoleteSideFiles() error {
 			d.logger.Warn("cannot empty an obsolete side directory, which the node no longer uses", "path", obsolete.path, "error", err)
 		}
 	}
-	return d.recordSideVolumes(d.GetSideDirectory(), "")
+	return d.recordSideVolumes(d.GetSideDirectory(), "", &d.side)
 }
 
 func (d *Directory) releaseSideVolume(v *sideVolume) error {
+	// The target of an unfinished move has only the owner files that moveSideFiles has added.
+	if v.path != d.path && slices.ContainsFunc(v.owners, func(o ownerName) bool { return o.storeID != 0 && !slices.Contains(d.side.owners, o) }) {
+		return errors.New("its owner file is not that of the unfinished move, so the original of this data directory may use it")
+	}
 	filesPath := d.fs.PathJoin(v.path, sidestore.DirectoryName)
 	if err := sidestore.RemoveCopiedFiles(d.fs, filesPath, d.JoinSide()); err != nil {
 		return err
@@ -322,12 +361,16 @@ func (d *Directory) retainUnknownSideFiles() error {
 
 // CheckSideVolume fails if the side volume has been used by a later state of the data directory than store's.
 func (d *Directory) CheckSideVolume(store *logstore.Store) error {
+	return d.checkOwners(&d.side, store)
+}
+
+func (d *Directory) checkOwners(v *sideVolume, store *logstore.Store) error {
 	record := d.GetRecord()
-	for _, o := range d.side.owners {
+	for _, o := range v.owners {
 		// Recovery deletes no file while the directory keeps a lost store.
 		if isOwn := o.storeID == record.StoreID; (isOwn && !store.HasReached(o.position)) || (!isOwn && o.storeID != 0 && len(record.FormerStoreIDs) == 0) {
 			return fmt.Errorf("%s is an older copy than its side directory %s, and a start would delete the newer side files: mount the current data volume, "+
-				"or remove %s to continue with this copy", d.path, d.side.path, d.fs.PathJoin(d.side.path, OwnerFilePrefix+"*"))
+				"or remove %s to continue with this copy", d.path, v.path, d.fs.PathJoin(v.path, OwnerFilePrefix+"*"))
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package sidestore
 // These functions move the files of a closed store to another directory.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -16,16 +17,20 @@ import (
 const copyConcurrency = 8
 
 // CopyFiles durably links or copies the payload files of sourcePath into targetPath, where it replaces files of the same names.
-func CopyFiles(fileSystem vfs.FS, sourcePath, targetPath string) error {
+// It starts no further copy once ctx has ended or a copy has failed.
+func CopyFiles(ctx context.Context, fileSystem vfs.FS, sourcePath, targetPath string) error {
 	names, err := fileSystem.List(sourcePath)
 	if err != nil && !isMissing(err) {
 		return err
 	}
-	var copies errgroup.Group
+	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(copyConcurrency)
 	for _, name := range names {
 		if source, target := fileSystem.PathJoin(sourcePath, name), fileSystem.PathJoin(targetPath, name); strings.HasSuffix(name, payloadSuffix) {
 			copies.Go(func() error {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
 				if err := fileSystem.Remove(target); err != nil && !isMissing(err) {
 					return err
 				}
