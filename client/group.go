@@ -45,6 +45,8 @@ type Group struct {
 	isDeleted atomic.Bool
 	// isIDUnconfirmed means that the name was last opened by a stale route, so the ID may have been deleted before that.
 	isIDUnconfirmed atomic.Bool
+	// hasLinkTimedOut is node.hasLinkTimedOut for a replica that lags while the node's other groups are linked.
+	hasLinkTimedOut atomic.Bool
 }
 
 // Name returns the group's name.

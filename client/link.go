@@ -21,7 +21,8 @@ import (
 
 // A copy doubles the I/O of a machine, so a local node that is slow, overloaded or restarting gets time.
 const (
-	// linkTimeout bounds the attempts to link one record, after which it is copied.
+	// linkTimeout bounds the attempts to link one record, after which it is copied. Later records of its
+	// group or node get only followerLagTimeout, until one is linked.
 	linkTimeout = 20 * time.Second
 	// maxLinkFailedPingCount ends all attempts until the node answers again: after 3 s if it is down, and 10 s if it hangs.
 	maxLinkFailedPingCount = 15
@@ -129,20 +130,28 @@ func (g *Group) createLink(ctx context.Context, record *api.Record, markerPath, 
 	if !router.local.checkUsable() && router.isNodeMissing() {
 		return errors.New(newNoAnswerError(router.local).Message)
 	}
+	if g.hasLinkTimedOut.Load() || router.local.hasLinkTimedOut.Load() {
+		timeout = followerLagTimeout
+	}
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = min(timeout, time.Until(deadline)/2)
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	linkCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	defer rpc.SustainProgress(ctx)()
+	defer rpc.SustainProgress(linkCtx)()
 	request := &api.LinkRecordRequest{Group: g.name, GroupId: g.id, Offset: record.Offset, Digest: record.Digest, MarkerPath: markerPath}
-	if err := g.client.retry(ctx, router, func(ctx context.Context, target *node) error {
+	err := g.client.retry(linkCtx, router, func(ctx context.Context, target *node) error {
 		_, err := invoke(ctx, target, readConnection, api.NewLogClient, api.LogClient.LinkRecord, request)
 		if err != nil && hasUnknownOutcome(err) {
 			_ = os.Remove(markerPath + api.LinkSuffix) // If it exists, it may not be synced, and the node replaces no file.
 		}
 		return err
-	}); err != nil {
+	})
+	if hasTimedOut := api.GetCode(err) == api.Code_CODE_TIMEOUT && ctx.Err() == nil; hasTimedOut || err == nil {
+		g.hasLinkTimedOut.Store(hasTimedOut)
+		router.local.hasLinkTimedOut.Store(hasTimedOut)
+	}
+	if err != nil {
 		return errors.New(api.AsError(err).Code.Label() + ": " + api.AsError(err).Message)
 	}
 	return renameExclusively(markerPath+api.LinkSuffix, path)

@@ -72,6 +72,8 @@ type node struct {
 	isPinging    atomic.Bool
 	// failedPingCount counts the pings since the last answer. The node is suspected if it is positive.
 	failedPingCount atomic.Int64
+	// hasLinkTimedOut is set from the timeout of a link on this node until the next link succeeds.
+	hasLinkTimedOut atomic.Bool
 	// hasFastUploads belongs to uploadRate.
 	hasFastUploads atomic.Bool
 	// leadershipLossTime is readClock() at the last recordLeadershipLoss, or 0.

@@ -39,6 +39,18 @@ the target after the client had timed out, copied the record and moved the copy 
 A late temporary link would hold its space forever. The client removes the marker and then the link, and the node checks the marker again
 after `link(2)`, so one of them removes it in every order. The test blocks the node's `open(2)` of the side file with a lease.
 
+## A node that keeps lagging
+
+A node that answers pings and cannot advance, as with a full side volume, cost each record the whole 20 s.
+
+| Option | Judgment |
+|---|---|
+| Copy as soon as the node says that it lags | A restarted node says the same for a few seconds. |
+| Wait only until the record is 20 s old | It needs the client's clock, and a consumer with a backlog would never wait. |
+| A flag for each group | A node that lags in 1,000 groups still costs a sequential consumer 20 s in each. |
+| A flag for each node | A link of a healthy group clears it, so the lagging group waits again. |
+| **Both flags: after a timeout, calls wait 1 s until one links** | Chosen. The copy's download can wait another second for that node. |
+
 ## Measured
 
 `read --output-dir` of 32 files of 16 MiB from 3 local nodes, one run each on a busy machine, so only counts and CPU times are given.

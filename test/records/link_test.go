@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"os"
@@ -23,6 +24,7 @@ import (
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/client"
+	"github.com/milvale/sidelog/internal/storage/faultfs"
 	"github.com/milvale/sidelog/internal/testing/clitest"
 	"github.com/milvale/sidelog/internal/testing/devtest"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
@@ -167,7 +169,7 @@ func TestLinkFallsBackToACopy(t *testing.T) {
 		require.NoError(t, c.Nodes[1].Pause())
 		requireMethod(t, group, record, c.getPath(1, "paused"), client.MethodCopied, "no answer|timeout")
 		devtest.KillNodes(t, c.Nodes[1])
-		requireMethod(t, group, record, c.getPath(1, "down"), client.MethodCopied, "no answer|unavailable")
+		requireMethod(t, openLinkGroup(t, c.Addresses(), c.Nodes[1].Address), record, c.getPath(1, "down"), client.MethodCopied, "no answer|unavailable")
 		devtest.StartNodes(t, c.Nodes[1])
 	})
 	t.Run("no local replica", func(t *testing.T) {
@@ -209,6 +211,64 @@ func TestLinkWaitsForASlowLocalNode(t *testing.T) {
 		}))
 	requireMethod(t, group, record, c.getPath(0, "a"), client.MethodLinked, "^$")
 	require.EqualValues(t, 3, failedPingCount.Load())
+}
+
+// The local node cannot store side files, so it answers pings and never reaches the new records.
+func TestLinkWaitsOnceForALaggingLocalNode(t *testing.T) {
+	devtest.RunInParallel(t)
+	c := startLinkCluster(t, devcluster.Config{FaultLayer: true})
+	var firstTimeout atomic.Int64
+	consumer := devtest.NewClient(t, client.Config{Addresses: c.Addresses(), LocalAddress: c.Nodes[0].Address, DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(
+		func(ctx context.Context, method string, request, response any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			if deadline, _ := ctx.Deadline(); method == api.Log_LinkRecord_FullMethodName {
+				firstTimeout.CompareAndSwap(0, int64(time.Until(deadline)))
+			}
+			return invoke(ctx, method, request, response, conn, options...)
+		})}})
+	groups, err := consumer.CreateGroups(t.Context(), []string{"current", "lagging", "also-lagging"}, 3)
+	require.NoError(t, err)
+	records := make([]*api.Record, len(groups))
+	// linkRecord also reports whether the call would have waited for over a second.
+	linkRecord := func(index int) (method client.LinkMethod, hasLongTimeout bool) {
+		firstTimeout.Store(0)
+		path := c.getPath(0, rand.Text())
+		result, err := groups[index].LinkRecord(t.Context(), records[index], path)
+		require.NoError(t, err)
+		require.Equal(t, records[index].Digest, api.ComputeDigest([]byte(clitest.ReadFile(t, path))))
+		return result.Method, firstTimeout.Load() > int64(time.Second)
+	}
+	waitUntilLinked := func(index int) {
+		clitest.WaitUntil(t, "the record is linked", func() bool {
+			method, _ := linkRecord(index)
+			return method == client.MethodLinked
+		})
+	}
+	requireResult := func(index int, expectedMethod client.LinkMethod, expectsLongTimeout bool) {
+		t.Helper()
+		method, hasLongTimeout := linkRecord(index)
+		require.Equal(t, []any{expectedMethod, expectsLongTimeout}, []any{method, hasLongTimeout})
+	}
+	for index, group := range groups {
+		clitest.WaitUntil(t, "another node leads", func() bool {
+			_, err := group.MoveLeader(t.Context(), c.Nodes[1].Address)
+			return err == nil
+		})
+		records[index] = appendLinkRecord(t, group, clitest.GenerateData(byte(index), clitest.SideloadedBytes))
+		if index == 0 {
+			waitUntilLinked(0)
+			rule := faultfs.Rule{Operations: []faultfs.Operation{faultfs.OperationWrite}, PathPattern: "side/*", Error: faultfs.Errno("ENOSPC")}
+			require.NoError(t, c.Nodes[0].SetDiskFaults(t.Context(), faultfs.Faults{Rules: []faultfs.Rule{rule}}))
+		}
+	}
+
+	requireResult(1, client.MethodCopied, true)
+	requireResult(2, client.MethodCopied, false)
+	waitUntilLinked(0)
+	requireResult(1, client.MethodCopied, false)
+
+	require.NoError(t, c.Nodes[0].SetDiskFaults(t.Context(), faultfs.Faults{}))
+	waitUntilLinked(1)
+	requireResult(1, client.MethodLinked, true)
 }
 
 func TestLinkIsRefusedIfTheStickyBitProtectsIt(t *testing.T) {
