@@ -69,7 +69,10 @@ func (o *globalOptions) runSetJob(command *cobra.Command, request *api.SetJobReq
 		return err
 	}
 	return o.runClient(command, func(ctx context.Context, s *session) error {
-		response, err := s.client.SetJob(ctx, request)
+		// Unlike the watchdog, a deadline reaches the meta leader, which answers before it.
+		callCtx, cancel := context.WithTimeoutCause(ctx, o.timeout, s.watchdog.cause)
+		defer cancel()
+		response, err := s.client.SetJob(callCtx, request)
 		if err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 // deadline, it does not limit the length of a transfer that keeps moving.
 type watchdog struct {
 	timeout    time.Duration
+	cause      error
 	cancel     context.CancelCauseFunc
 	isDisabled atomic.Bool
 
@@ -26,8 +27,9 @@ type watchdog struct {
 
 func startWatchdog(ctx context.Context, timeout time.Duration) (context.Context, *watchdog) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("no progress for %v (--timeout)", timeout)) })
-	w := &watchdog{timeout: timeout, cancel: cancel, timer: timer, progressTime: time.Now()}
+	cause := fmt.Errorf("no progress for %v (--timeout)", timeout)
+	timer := time.AfterFunc(timeout, func() { cancel(cause) })
+	w := &watchdog{timeout: timeout, cause: cause, cancel: cancel, timer: timer, progressTime: time.Now()}
 	return rpc.WithProgressReporter(ctx, w.reportProgress), w
 }
 

@@ -54,11 +54,16 @@ func (l *leader) setJob(ctx context.Context, request *api.SetJobRequest) (*api.S
 		return nil, err
 	}
 	response := &api.SetJobResponse{Job: job.FindSetting(changed, request.JobId)}
-	waitCtx, cancel := context.WithTimeout(ctx, enforcementTimeout)
+	// After a change of the meta leader less than enforcementTimeout may remain, and the caller must still learn which nodes are missing.
+	timeout := enforcementTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/10*9)
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	response.SilentNodes, err = l.waitForEnforcement(waitCtx, changed.Version)
 	if err != nil && waitCtx.Err() != nil && ctx.Err() == nil {
-		return nil, api.Unknownf(api.Code_CODE_CONFLICT, "the settings of job %.140q are stored, but groups that these nodes may lead can still accept its records: %s; "+
+		return nil, api.Unknownf(api.Code_CODE_CONFLICT, "the settings of job %.140q are stored, but groups that these nodes may lead can still apply the former ones: %s; "+
 			"repeat the command once they are back and their disks sync, or once every group is available", request.JobId, strings.Join(response.SilentNodes, ", "))
 	}
 	return response, err

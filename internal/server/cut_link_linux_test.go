@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/testing/clitest"
 	"github.com/milvale/sidelog/internal/testing/devtest"
 	"github.com/milvale/sidelog/internal/testing/knownbug"
 	"github.com/milvale/sidelog/internal/tools/devcluster"
@@ -82,6 +84,32 @@ func TestAllNodesReportAlthoughTwoLinksOfTheMetaLeaderAreCut(t *testing.T) {
 	})
 }
 
+// One group has its majority on the dead node and the cut one, so no meta leader can confirm the settings. Its wait
+// begins again after each change of the meta leader, and must end before the command's timeout.
+func TestJobCommandNamesADeadNodeWhileALinkIsCut(t *testing.T) {
+	t.Parallel()
+	network := &proxiedNetwork{t: t}
+	nodes := startFiveMetaVoters(t, network)
+	cluster := api.NewClusterClient(testCaller{t: t}.dial(nodes[0].Address))
+	members, others := splitByMembership(nodes[1:], createGroupOn(t, cluster, nodes[0]))
+	devtest.KillNodes(t, members[0])
+	network.cutNodes.Store(&[2]*devcluster.Node{nodes[0], members[1]})
+	clitest.WaitUntil(t, "the error names the dead node", func() bool {
+		_, stderr, _ := clitest.Shell{T: t}.Via(others...).TryRun("job", "cancel", "night", "--timeout", "10s")
+		return regexp.MustCompile("are stored, but .*" + members[0].Advertise).MatchString(stderr)
+	})
+}
+
+// createGroupOn creates groups until one has a replica on node.
+func createGroupOn(t *testing.T, cluster api.ClusterClient, node *devcluster.Node) (route *api.Route) {
+	for index := 0; !slices.Contains(route.GetReplicas(), node.Advertise); index++ {
+		var err error
+		route, err = getSingleRoute(cluster.CreateGroups(t.Context(), &api.CreateGroupsRequest{Groups: []string{fmt.Sprint("g", index)}}))
+		require.NoError(t, err)
+	}
+	return route
+}
+
 func splitByMembership(nodes []*devcluster.Node, route *api.Route) (members, others []*devcluster.Node) {
 	for _, node := range nodes {
 		if slices.Contains(route.Replicas, node.Advertise) {
@@ -99,12 +127,7 @@ func TestGroupIsDeletedInARingOfNodes(t *testing.T) {
 	network, c := &proxiedNetwork{t: t}, testCaller{t: t}
 	nodes := startFiveMetaVoters(t, network)
 	cluster := api.NewClusterClient(c.dial(nodes[0].Address))
-	var route *api.Route
-	for index := 0; !slices.Contains(route.GetReplicas(), nodes[0].Advertise); index++ {
-		var err error
-		route, err = getSingleRoute(cluster.CreateGroups(t.Context(), &api.CreateGroupsRequest{Groups: []string{fmt.Sprint("g", index)}}))
-		require.NoError(t, err)
-	}
+	route := createGroupOn(t, cluster, nodes[0])
 	members, others := splitByMembership(nodes[1:], route)
 	for _, node := range members {
 		waitUntil(t, func(check *assert.CollectT) {

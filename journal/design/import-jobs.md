@@ -69,6 +69,11 @@ has not yet reported that it lost both followers. Eight runs with that partition
 No lease fences a node that cannot reach the meta leader, because imports must continue without the meta group. So the command cannot always
 succeed, and says when it has not.
 
+With one of five nodes dead and one link cut, a group can lack a majority that has confirmed, so the command must fail. In 8 of 9 such partitions it
+timed out instead, mostly blaming the meta group: the meta leader had changed, its successor began the 20 s again, and the command's 30 s ended first.
+The command line now sends its timeout as a deadline, and the wait ends at nine tenths of the remaining time. Counting the 20 s from the stored change
+was rejected, because a repeated command needs its own wait.
+
 ## The rate
 
 | Option | Verdict |
