@@ -52,6 +52,7 @@ func (g *Group) newReadRouter(ctx context.Context, options ReadOptions) (router,
 }
 
 // GetStatus returns the group's offsets, size, replicas, cursors and latest snapshot.
+// It ignores options.MinOffset, so only the leader is certain to show the caller's latest write.
 func (g *Group) GetStatus(ctx context.Context, options ReadOptions) (*api.GroupStatus, error) {
 	router, err := g.newReadRouter(ctx, options)
 	if err != nil {
