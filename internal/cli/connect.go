@@ -24,6 +24,7 @@ const (
 	// defaultConnectTimeout applies unless --timeout is given.
 	defaultConnectTimeout = 5 * time.Second
 	pollInterval          = 100 * time.Millisecond
+	probesPerTimeout      = 10
 )
 
 // loadTLS returns nil if --cert-dir is not set.
@@ -64,6 +65,8 @@ type session struct {
 	command  *cobra.Command
 	client   *client.Client
 	watchdog *watchdog
+	// isTimeoutExtended is set once extendDefaultTimeout has started its probes.
+	isTimeoutExtended bool
 }
 
 // runClient runs body with a context that ends when --timeout passes without progress.
@@ -131,12 +134,21 @@ func (o *globalOptions) runOnGroup(command *cobra.Command, name string, body fun
 	})
 }
 
-// disableDefaultTimeout precedes a long step that shows no progress. A timeout
-// that the user set still applies.
-func (s *session) disableDefaultTimeout() {
-	if !s.command.Flags().Changed("timeout") {
-		s.watchdog.suspend()
+// extendDefaultTimeout precedes a long step that shows no progress. Until ctx ends, each successful probe counts
+// as progress, so the default timeout ends the step only if the cluster stops answering. A timeout that the user set is not extended.
+func extendDefaultTimeout[Status any](ctx context.Context, s *session, probe func(context.Context) (Status, error)) {
+	if s.command.Flags().Changed("timeout") || s.isTimeoutExtended {
+		return
 	}
+	s.isTimeoutExtended = true
+	s.watchdog.reportProgress()
+	go func() {
+		for wakeup.Sleep(ctx, s.timeout/probesPerTimeout) {
+			if _, err := probe(ctx); err == nil {
+				s.watchdog.reportProgress()
+			}
+		}
+	}()
 }
 
 // print is printResult for this session's command.

@@ -41,7 +41,7 @@ func newMaintenanceBeginCommand(options *globalOptions) *cobra.Command {
 		"Repeating the command repeats the check, and restarts the TTL."
 	command.RunE = options.withClient(func(ctx context.Context, s *session, addresses []string) error {
 		if nodes.Addresses = addresses; wait {
-			s.disableDefaultTimeout()
+			extendDefaultTimeout(ctx, s, s.client.GetClusterStatus)
 		}
 		var reserved []*api.NodeStatus
 		var refusal error

@@ -168,7 +168,7 @@ func newNodeDecommissionCommand(options *globalOptions) *cobra.Command {
 	command.RunE = options.withClient(func(ctx context.Context, s *session, args []string) error {
 		status, err := s.client.DecommissionNode(ctx, args[0], removeZone)
 		if err == nil && wait {
-			s.disableDefaultTimeout()
+			extendDefaultTimeout(ctx, s, s.client.GetClusterStatus)
 			status, err = waitForNode(ctx, s, status, (*api.NodeStatus).GetReplicaCount, func(node *api.NodeStatus) bool {
 				return node.GetState() == api.NodeState_NODE_STATE_DECOMMISSIONED
 			})

@@ -78,7 +78,7 @@ func recoverGroups(ctx context.Context, s *session, template *api.RecoverGroupRe
 	if isAll {
 		names = slices.Collect(maps.Keys(groupIDs))
 	}
-	s.disableDefaultTimeout() // Copying a log reports no progress.
+	extendDefaultTimeout(ctx, s, s.client.GetClusterStatus) // Copying a log reports no progress.
 	var (
 		mutex   sync.Mutex
 		errs    []error
@@ -232,7 +232,7 @@ func newRecoverMetaCommand(options *globalOptions) *cobra.Command {
 		// The preview times out if no node answers. Reading the lost stores reports no progress.
 		response, err := s.client.RecoverMeta(ctx, &api.RecoverMetaRequest{})
 		if err == nil && request.AcceptDataLoss {
-			s.disableDefaultTimeout()
+			extendDefaultTimeout(ctx, s, s.client.GetAnyNodeStatus)
 			response, err = s.client.RecoverMeta(ctx, request)
 		}
 		if err != nil {

@@ -27,7 +27,7 @@ func newMoveReplicaCommand(options *globalOptions) *cobra.Command {
 		var route *api.Route
 		err := pollUntil(ctx, func() (_ bool, err error) {
 			if route, err = group.MoveReplica(ctx, fromAddress, toAddress); err == nil && wait {
-				s.disableDefaultTimeout()
+				extendDefaultTimeout(ctx, s, s.client.GetClusterStatus)
 			}
 			return !wait || route.IsReplicaMoved(fromAddress, toAddress), err
 		})

@@ -17,11 +17,7 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 	var prefix string
 	command := newCommand("verify", "Make every replica recount, check its files and compare its log with its peers")
 	command.RunE = options.withClient(func(ctx context.Context, s *session, _ []string) error {
-		// Verification reads every side file, so only this check has the default timeout.
-		if _, err := s.client.GetClusterStatus(ctx); err != nil {
-			return err
-		}
-		s.disableDefaultTimeout()
+		extendDefaultTimeout(ctx, s, s.client.GetClusterStatus) // Verification reads every side file.
 		report, err := s.client.Verify(ctx, prefix)
 		if err != nil {
 			return err
