@@ -12,6 +12,7 @@ import (
 
 	"github.com/milvale/sidelog/client"
 	"github.com/milvale/sidelog/internal/storage/faultfs"
+	"github.com/milvale/sidelog/internal/testing/knownbug"
 )
 
 // createSmallGroups creates count groups with one record of sizeBytes and its key.
@@ -86,6 +87,20 @@ func TestPacks(t *testing.T) {
 			require.NoError(f, os.RemoveAll(f.getDataPath(packGroupID)))
 			f.savePrefix("damaged-")
 			require.Equal(f, []uint64{1, 2}, f.verifyGenerations())
+		},
+		"damage stays in a file that the next generation does not need": func(f fixture) {
+			group := f.createSmallGroups("grown-", 1, 10)[0]
+			f.savePrefix("grown-")
+			generation, err := f.readGeneration(1)
+			require.NoError(f, err)
+			f.damageSegment(generation.Groups[0], 0)
+			_, err = group.Append(f.Context(), []byte("second"))
+			require.NoError(f, err)
+			f.savePrefix("grown-")
+
+			intactNumbers, err := f.Verify(f.Context(), nil)
+			require.Contains(f, intactNumbers, uint64(2))
+			knownbug.ExpectFailure(f, "A damaged pack can leave a backup's earlier generations damaged", err)
 		},
 		"a failed write of one pack adds no generation": func(f fixture) {
 			f.createSmallGroups("failed-", 100, 50<<10)
