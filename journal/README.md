@@ -61,6 +61,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [Recovering from lost stores](design/salvage-of-lost-stores.md)
 - [Backup generations, and restore with keys and times](design/backup-generations.md)
 - [Backups, verification and creation with a million groups](design/million-groups.md)
+- [A fifth of the growth target on 60 machines](design/sixty-machines.md)
 - [Backup and restore on the public client](design/backup-offsets.md)
 
 ### Replication
