@@ -17,7 +17,7 @@ const (
 	ClassCatchUp
 	// ClassImport is for large uploads.
 	ClassImport
-	// ClassScrub is for verification.
+	// ClassScrub is for verification. An operator or a repair waits for that, except in the scrub, which paces itself.
 	ClassScrub
 	// ClassCount is the number of classes.
 	ClassCount
@@ -34,7 +34,7 @@ var classes = [ClassCount]struct {
 	ClassRead:        {"read", 64},
 	ClassCatchUp:     {"catch_up", 16},
 	ClassImport:      {"import", 8},
-	ClassScrub:       {"scrub", 1},
+	ClassScrub:       {"scrub", 8},
 }
 
 // GetWeight returns the class's weight, for a resource that divides its bound without a Queue.

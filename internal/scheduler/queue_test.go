@@ -43,10 +43,10 @@ func listGrants(requests []Request, grantCount int) (granted []Request) {
 
 func TestClassesShareByWeight(t *testing.T) {
 	grantCounts := map[Class]int{}
-	for _, request := range listGrants(slices.Repeat([]Request{{Class: ClassScrub}, {Class: ClassCatchUp}, {Class: ClassImport}, {Class: ClassMaintenance}}, 100), 89) {
+	for _, request := range listGrants(slices.Repeat([]Request{{Class: ClassScrub}, {Class: ClassCatchUp}, {Class: ClassImport}, {Class: ClassMaintenance}}, 100), 96) {
 		grantCounts[request.Class]++
 	}
-	require.Equal(t, map[Class]int{ClassMaintenance: 64, ClassCatchUp: 16, ClassImport: 8, ClassScrub: 1}, grantCounts)
+	require.Equal(t, map[Class]int{ClassMaintenance: 64, ClassCatchUp: 16, ClassImport: 8, ClassScrub: 8}, grantCounts)
 }
 
 func TestQuorumAndQuietGroupsPassABacklog(t *testing.T) {

@@ -17,6 +17,9 @@ const (
 	capacityLifetime = 5 * time.Minute
 	// The limit is capacityShare of the capacity. That quota cannot explain a late interval above maxTrialShare of it.
 	capacityShare, maxTrialShare = 0.88, 3
+	// A throughput below minLimitBytesPerSecond is usually the offered load of a node on a busy host, and no quota.
+	// A limit below that load would leave the classes of low weight almost nothing.
+	minLimitBytesPerSecond = 32 << 20
 	// Idle times below maxGapTime count as busy.
 	maxGapTime = 200 * time.Millisecond
 	// maxBurstTime is for how long an unused budget accumulates.
@@ -109,6 +112,6 @@ func (l *rateLimiter) adjustLimit(now time.Time) {
 }
 
 func (l *rateLimiter) startLimit(startTime time.Time, capacity float64, holdTime time.Duration) {
-	l.capacity, l.limit, l.lateScore = max(capacity, 1), max(capacityShare*capacity, minBytesPerSecond), 0
+	l.capacity, l.limit, l.lateScore = max(capacity, 1), max(capacityShare*capacity, minLimitBytesPerSecond), 0
 	l.trialTime, l.holdTime = startTime.Truncate(startPeriod).Add(holdTime), holdTime
 }

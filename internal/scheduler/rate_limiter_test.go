@@ -61,3 +61,12 @@ func TestRateLimitEndsSoonAfterALongSlowPhase(t *testing.T) {
 	meanRate, _ := driver.runIntervals(2*time.Minute, 800, func(float64) bool { return false })
 	require.GreaterOrEqual(t, meanRate, 400.0, "in the next 2 minutes, on a disk that carries 800 MiB/s again")
 }
+
+// The stalls end with the start of the limit, so they have every sign of a quota at the offered load.
+func TestStallsUnderALightLoadLeaveRoomForMore(t *testing.T) {
+	driver := limiterDriver{now: time.Unix(0, 0)}
+	driver.runIntervals(2500*time.Millisecond, 10, func(float64) bool { return driver.limit == 0 })
+	require.Positive(t, driver.limit)
+	meanRate, _ := driver.runIntervals(time.Second, 800, func(float64) bool { return false })
+	require.Greater(t, meanRate, 30.0, "after stalls at an offered load of 10 MiB/s")
+}
