@@ -20,6 +20,7 @@ One run each, with the limit held at its floor. Without a limit, a verification 
 | 8 MiB/s | 1 | Over 59 s |
 | 8 MiB/s | 8 | Over 59 s: appends and reads, with a weight of 64, take the whole rate |
 | 32 MiB/s | 1 | 11 and 9 s |
+| 32 MiB/s | 8 | 7 and 6 s |
 
 ## Fix
 
