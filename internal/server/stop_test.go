@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
@@ -45,12 +46,23 @@ func (c testCaller) startUpload(calls *sync.WaitGroup, address, group string, da
 	<-halfSent
 }
 
-// startUploads starts an upload with and without a length at each address, and returns their number. Half of data must exceed the sockets' buffers.
+// uploadBytes makes each half of an upload exceed a chunk. More data would starve the failure
+// detectors of all nodes in this process under the race detector.
+const uploadBytes = 2*api.MaxChunkBytes + 2
+
+// startUploads starts an upload with and without a length at each address, of which the first leads
+// the group. It returns their number once all of them have begun on the leader.
 func (c testCaller) startUploads(calls *sync.WaitGroup, group string, data []byte, resume <-chan struct{}, addresses ...string) int {
 	for _, address := range addresses {
 		c.startUpload(calls, address, group, data, true, resume)
 		c.startUpload(calls, address, group, data, false, resume)
 	}
+	node := api.NewClusterClient(c.dial(addresses[0]))
+	waitUntil(c.t, func(check *assert.CollectT) {
+		status, err := node.GetNodeStatus(c.t.Context(), &api.GetNodeStatusRequest{})
+		require.NoError(check, err)
+		require.EqualValues(check, 2*len(addresses), status.UploadsInFlight)
+	})
 	return 2 * len(addresses)
 }
 
@@ -67,7 +79,7 @@ func TestHTTPUploadOutlastsAChangeOfTheLeader(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, Config{})
 	c.createGroupLedBy(c.addresses[0], "events")
-	data, resume := generateBytes(1, 32<<20), make(chan struct{})
+	data, resume := generateBytes(1, uploadBytes), make(chan struct{})
 	var calls sync.WaitGroup
 	recordCount := c.startUploads(&calls, "events", data, resume, c.addresses...)
 	c.moveLeader(c.addresses[1], "events")
@@ -82,7 +94,8 @@ func TestGracefulStopFinishesHTTPTransfers(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, Config{})
 	c.createGroupLedBy(c.addresses[0], "events")
-	data, resume := generateBytes(1, 32<<20), make(chan struct{})
+	c.createGroupLedBy(c.addresses[0], "uploads")
+	data, resume := generateBytes(1, 32<<20), make(chan struct{}) // A download must exceed the sockets' buffers.
 	c.appendRecord(c.addresses[0], "events", data)
 	var calls sync.WaitGroup
 	for _, address := range c.addresses[:2] {
@@ -96,12 +109,13 @@ func TestGracefulStopFinishesHTTPTransfers(t *testing.T) {
 			assert.True(t, bytes.Equal(data, content), "the download from %s has %d bytes", address, len(content))
 		})
 	}
-	recordCount := 1 + c.startUploads(&calls, "events", data, resume, c.addresses[:2]...)
+	recordCount := c.startUploads(&calls, "uploads", data[:uploadBytes], resume, c.addresses[:2]...)
 	calls.Go(func() { assert.NoError(t, c.nodes[0].stop()) })
 	time.Sleep(stopTimeout + 2*time.Second)
 	close(resume)
 	calls.Wait()
-	c.requireEqualRecords(c.addresses[2], "events", data, recordCount)
+	c.requireEqualRecords(c.addresses[2], "events", data, 1)
+	c.requireEqualRecords(c.addresses[2], "uploads", data[:uploadBytes], recordCount)
 }
 
 // The leader's request ends once its last bytes are in the sockets' buffers, and the entry node's probes then fail.
