@@ -114,19 +114,25 @@ func (r *replica) tickCampaignTimer() {
 
 // scheduleCampaign sets the next campaign to delayTicks from now, plus the delay of this replica's rank.
 func (r *replica) scheduleCampaign(delayTicks int) {
+	r.election.campaignTicks = delayTicks + r.computeCandidateRank(0)*rankDelayTicks
+	r.activate()
+}
+
+// computeCandidateRank counts the voters, other than omittedReplicaID, that campaign before this replica.
+func (r *replica) computeCandidateRank(omittedReplicaID uint64) (rank int) {
 	members := r.getDescriptor().Members
-	ownPriority, rank, isBeforeSelf := r.election.getCandidatePriority(r.set.Host, r.set.StoreID), 0, true
+	ownPriority, isBeforeSelf := r.election.getCandidatePriority(r.set.Host, r.set.StoreID), true
 	for i := range members {
 		// The rotation spreads the leaderships of a failed node over the survivors.
 		member := members[(uint64(i)+(r.log.GroupID()*0x9e3779b97f4a7c15)>>40)%uint64(len(members))]
 		if member.StoreId == r.set.StoreID {
 			isBeforeSelf = false
-		} else if priority := r.election.getCandidatePriority(r.set.Host, member.StoreId); !member.Learner && (priority > ownPriority || (priority == ownPriority && isBeforeSelf)) {
+		} else if priority := r.election.getCandidatePriority(r.set.Host, member.StoreId); !member.Learner && member.ReplicaId != omittedReplicaID &&
+			(priority > ownPriority || (priority == ownPriority && isBeforeSelf)) {
 			rank++
 		}
 	}
-	r.election.campaignTicks = delayTicks + rank*rankDelayTicks
-	r.activate()
+	return rank
 }
 
 func (e *electionState) getCandidatePriority(host Host, storeID uint64) leaderPriority {

@@ -76,6 +76,8 @@ func (p *peer) dialSession(ctx context.Context) *session {
 		case <-ctx.Done():
 			return nil
 		case <-p.redial:
+			// A starting peer dials before its server accepts handshakes, so this dial may fail too.
+			delay = minRedialDelay
 			// This dial prompts one by a peer that has no session either, so only minRedialDelay bounds their rate.
 			if remaining := time.Until(nextPromptedDialTime); remaining > 0 {
 				timer.Reset(remaining)

@@ -52,3 +52,28 @@ func TestStoresWithoutASessionDoNotPromptUnlimitedDials(t *testing.T) {
 		require.LessOrEqual(t, dialCount.Load(), int64(2*3), "each store needs its first dial, one prompted dial and a Raft connection")
 	})
 }
+
+// A starting node dials its peers before its server accepts their handshakes.
+func TestFailedPromptedDialIsRepeatedWithoutTheBackoff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := memnet.New()
+		var isAccepted atomic.Bool
+		a := startStore(t, network, 1, func(_ *testStore, config *Config) {
+			dial := network.NewDialer(config.Address)
+			config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+				if !isAccepted.Load() {
+					return nil, net.ErrClosed
+				}
+				return dial(ctx, address)
+			}
+		})
+		a.AddPeer(2)
+		advanceTime(5 * time.Second)
+		require.False(t, a.GetPeer(2).Live)
+		startStore(t, network, 2).AddPeer(1)
+		advanceTime(minRedialDelay / 2)
+		isAccepted.Store(true)
+		advanceTime(minRedialDelay)
+		require.True(t, a.GetPeer(2).Live)
+	})
+}

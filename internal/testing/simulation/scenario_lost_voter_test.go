@@ -57,6 +57,19 @@ func TestNewestLogContinuesOnceEverySurvivorKnowsOfTheLostVoter(t *testing.T) {
 	})
 }
 
+// The rebooted voter discards every pre-vote until it has a bound, so the survivor's backoff is at its maximum by then.
+func TestSurvivorCampaignsRightAfterItsReportToARebootedVoter(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		s.node3.cutPower()
+		s.commitAppend(s.node1)
+		s.node1.cutPower()
+		s.rebootNodes(s.node3)
+		s.requireNoLeader()
+		declareLost(s.node1, s.node3)
+		s.commitAppend(s.waitForLeader(3*replica.TickInterval, s.node2))
+	})
+}
+
 // I7: node2 is the only voter that still has the record.
 func TestOldImageWaitsForEveryVoterThatIsNotLost(t *testing.T) {
 	runScenario(t, 5, 5, func(t *testing.T, s *scenario) {
