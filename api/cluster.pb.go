@@ -2418,7 +2418,7 @@ type OmitLostNodeResponse struct {
 	Node *NodeStatus `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	// Another store answers at the address, so the catalog marks the former one as lost by itself.
 	IsReplaced bool `protobuf:"varint,2,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
-	// The nodes that keep waiting for the store, because they have evidence of lost writes.
+	// The nodes that keep waiting for the store, because they have evidence of lost writes, or groups without a remaining majority.
 	WaitingAddresses []string `protobuf:"bytes,3,rep,name=waiting_addresses,json=waitingAddresses,proto3" json:"waiting_addresses,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -125,20 +126,22 @@ func undrainNode(ctx context.Context, s *session, args []string) error {
 func newNodeMarkLostCommand(options *globalOptions) *cobra.Command {
 	command := newCommand("mark-lost ADDRESS...", "Declare that dead nodes will not return, so that no group waits for them")
 	command.Long = "Declare that dead nodes will not return. No rebooted node waits for them, their replicas are replaced at once,\n" +
-		"and their groups can be recovered. It needs no meta group.\n\n" +
+		"and their groups can be recovered. It needs no meta group. The exit code is 1 if a node that answers keeps waiting for them.\n\n" +
 		"If another node's disk was restored from an image, this can lose acknowledged records and reuse their offsets.\n" +
 		"Then start every other node first, and never start the lost ones again."
 	command.RunE = options.withClient(func(ctx context.Context, s *session, addresses []string) error {
 		// The meta group may wait for all of them, so the catalog comes last. Earlier releases lack the first call.
 		omissions := map[string]*api.OmitLostNodeResponse{}
+		var waitErr error
 		for _, address := range addresses {
 			response, err := s.client.OmitLostNode(ctx, address)
 			if err != nil && api.GetCode(err) != api.Code_CODE_UPGRADE_REQUIRED {
 				return err
 			}
 			if waiting := response.GetWaitingAddresses(); len(waiting) > 0 {
-				description, nextStep := api.ExplainUnconfirmedCause(api.UnconfirmedAfterLostWrites, address)
-				fmt.Fprintf(s.command.ErrOrStderr(), "%s %s. %s\n", strings.Join(waiting, ", "), description, nextStep)
+				fmt.Fprintf(s.command.ErrOrStderr(), "%s started from files that may lack acknowledged writes, or has groups without a remaining majority, and keeps waiting for %s\n",
+					strings.Join(waiting, ", "), address)
+				waitErr = errors.New("the nodes are marked as lost, but groups still have no leader; run 'sidelog recover group --all', or see docs/runbooks/waiting-after-reboot.md")
 			}
 			omissions[address] = response
 			s.watchdog.reportProgress()
@@ -157,7 +160,7 @@ func newNodeMarkLostCommand(options *globalOptions) *cobra.Command {
 				return err
 			}
 		}
-		return nil
+		return waitErr
 	})
 	return command
 }

@@ -7,14 +7,18 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/milvale/sidelog/api"
 	"github.com/milvale/sidelog/internal/parallel"
 	"github.com/milvale/sidelog/internal/placement/metapb"
 )
 
-// omissionTimeout bounds one call of a node, which includes its probe of the lost one.
-const omissionTimeout = 3 * probeTimeout
+// A node's check includes its probe of the lost one, and its declaration includes Node.ListAwaitedStores.
+const (
+	omissionCheckTimeout = 3 * probeTimeout
+	omissionTimeout      = 10 * time.Second
+)
 
 // OmitLostNode ends the waits for those stores at the request's address that no node reaches.
 func (s *Service) OmitLostNode(ctx context.Context, request *api.OmitLostNodeRequest) (*api.OmitLostNodeResponse, error) {
@@ -24,24 +28,21 @@ func (s *Service) OmitLostNode(ctx context.Context, request *api.OmitLostNodeReq
 	addresses := s.listKnownAddresses()
 	// An address keeps the entries of the stores that it had before.
 	storeIDs := slices.DeleteFunc(slices.Sorted(maps.Keys(addresses)), func(storeID uint64) bool { return addresses[storeID] != request.Address })
-	callNodes := func(isCheck bool) (map[uint64]*metapb.OmitLostStoresResponse, map[uint64]error) {
+	callNodes := func(isCheck bool, timeout time.Duration) (map[uint64]*metapb.OmitLostStoresResponse, map[uint64]error) {
 		return callStores(s, addresses, func(peer metapb.PeerClient, recipient *metapb.Recipient) (*metapb.OmitLostStoresResponse, error) {
-			ctx, cancel := context.WithTimeout(ctx, omissionTimeout)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			s.connections.reconnect(ctx, addresses[recipient.StoreId])
 			return peer.OmitLostStores(ctx, &metapb.OmitLostStoresRequest{Recipient: recipient, StoreIds: storeIDs, IsCheck: isCheck})
 		})
 	}
-	checks, _ := callNodes(true)
+	checks, _ := callNodes(true, omissionCheckTimeout)
 	maps.DeleteFunc(addresses, func(storeID uint64, _ string) bool { return checks[storeID] == nil })
 	var awaitedIDs []uint64
 	var reachingAddress string
 	response := &api.OmitLostNodeResponse{}
 	for _, storeID := range slices.Sorted(maps.Keys(checks)) {
 		check := checks[storeID]
-		if check.UnconfirmedCause == api.UnconfirmedAfterLostWrites {
-			response.WaitingAddresses = append(response.WaitingAddresses, addresses[storeID])
-		}
 		awaitedIDs = append(awaitedIDs, check.AwaitedStoreIds...)
 		for _, reachableID := range check.ReachableStoreIds {
 			storeIDs, reachingAddress = slices.DeleteFunc(storeIDs, func(other uint64) bool { return other == reachableID }), addresses[storeID]
@@ -55,12 +56,18 @@ func (s *Service) OmitLostNode(ctx context.Context, request *api.OmitLostNodeReq
 	} else if isRefused {
 		return nil, api.Refusedf(api.Code_CODE_CONFLICT, "cannot mark node %s as lost: it is live, and node %s reaches it; reconnect it, or stop it for good", request.Address, reachingAddress)
 	}
-	_, failures := callNodes(false)
+	declarations, failures := callNodes(false, omissionTimeout)
 	for storeID, err := range failures {
 		if len(checks[storeID].AwaitedStoreIds) > 0 {
 			return nil, api.Unknownf(api.Code_CODE_UNAVAILABLE, "tell node %s that node %s is lost: %v", addresses[storeID], request.Address, err)
 		}
 	}
+	for storeID, declaration := range declarations {
+		if len(declaration.AwaitedStoreIds) > 0 {
+			response.WaitingAddresses = append(response.WaitingAddresses, addresses[storeID])
+		}
+	}
+	slices.Sort(response.WaitingAddresses)
 	return response, ctx.Err()
 }
 
@@ -70,7 +77,12 @@ func (p *peerServer) OmitLostStores(ctx context.Context, request *metapb.OmitLos
 	}
 	s, response := p.service, &metapb.OmitLostStoresResponse{}
 	if !request.IsCheck {
-		return response, s.node.OmitLostStores(ctx, request.StoreIds)
+		if err := s.node.OmitLostStores(ctx, request.StoreIds); err != nil {
+			return nil, err
+		}
+		awaitedIDs, err := s.node.ListAwaitedStores(ctx)
+		response.AwaitedStoreIds = slices.DeleteFunc(awaitedIDs, func(storeID uint64) bool { return !slices.Contains(request.StoreIds, storeID) })
+		return response, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
 	defer cancel()

@@ -34,6 +34,7 @@ type Node interface {
 	SetListedGeneration(generation uint64) error
 	RecordUnusedGroupIDs(firstID, endID uint64)
 	OmitLostStores(ctx context.Context, storeIDs []uint64) error
+	ListAwaitedStores(ctx context.Context) ([]uint64, error)
 	OmitWitnesses(storeIDs []uint64)
 	DescribeWait() (awaitedIDs []uint64, cause string)
 	SetMaintenance(isReserved bool)

@@ -133,6 +133,22 @@ func TestMarkLostNamesTheNodesThatKeepWaiting(t *testing.T) {
 	})
 }
 
+// The declarations give the meta group its quorum back, so the catalog takes them.
+func TestMarkLostFailsIfARebootedVoterHasNoRemainingMajority(t *testing.T) {
+	devtest.RunInParallel(t)
+	sh, cluster := clitest.StartFiveNodes(t)
+	waitForMaxClusterVersion(sh)
+	sh.Run("group", "create", "events")
+	sh.WithInput("first").Run("append", "events")
+	clitest.WaitForReplicas(t, sh, "events")
+	voters := clitest.FindReplicaNodes(sh, cluster, "events")
+	devtest.KillNodes(t, voters...)
+	rebootNode(t, voters[0])
+	clitest.WaitUntil(t, "the node waits", func() bool { return logContains(voters[0], "sidelog node mark-lost") })
+	sh.RequireFailure(voters[0].Advertise+" .* keeps waiting for (?s:.*)are marked as lost", "node", "mark-lost", voters[1].Advertise, voters[2].Advertise)
+	require.Contains(t, sh.Run("recover", "group", "--all", "--accept-data-loss"), "kept offsets [0, 1)")
+}
+
 // The proxies pass probes, but no Raft connection, so the rebooted nodes wait for a node that runs.
 func TestMarkLostRefusesAnAwaitedNodeThatAnswers(t *testing.T) {
 	devtest.RunInParallel(t)

@@ -66,6 +66,10 @@ func TestGroupAcknowledgesNothingDuringItsRecovery(t *testing.T) {
 	require.Equal(t, groupID, sh.ListGroupIDs()["g"])
 }
 
+type awaitedNodes struct {
+	Addresses []string `json:"awaited_addresses"`
+}
+
 func TestRecoverGroupDoesNotCountAnUnconfirmedCopyAsAVoter(t *testing.T) {
 	devtest.RunInParallel(t)
 	sh, cluster := clitest.StartFiveNodes(t)
@@ -79,7 +83,10 @@ func TestRecoverGroupDoesNotCountAnUnconfirmedCopyAsAVoter(t *testing.T) {
 	require.NoError(t, exec.Command("cp", "-a", copied.Directory, copied.Directory+"-copy").Run())
 	copied.Command[slices.Index(copied.Command, copied.Directory)] += "-copy"
 	devtest.StartNodes(t, copied)
-	sh.MarkLost(lost)
+	clitest.WaitUntil(t, "the node waits", func() bool {
+		return len(clitest.RunJSON[awaitedNodes](sh, "node", "status", copied.Advertise).Addresses) > 0
+	})
+	sh.RequireFailure(copied.Advertise+" started from files(?s:.*)are marked as lost", "node", "mark-lost", lost.Address)
 
 	require.Contains(t, sh.Run("recover", "group", "--all", "--accept-data-loss"), "kept offsets [0, 1)")
 	sh.WithInput("next").Run("append", "g", "--expected-offset", "1")

@@ -779,7 +779,7 @@ type OmitLostStoresRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Recipient *Recipient             `protobuf:"bytes,1,opt,name=recipient,proto3" json:"recipient,omitempty"`
 	StoreIds  []uint64               `protobuf:"fixed64,2,rep,packed,name=store_ids,json=storeIds,proto3" json:"store_ids,omitempty"`
-	// Only asks for the response, which is otherwise empty.
+	// Only asks for the response. Without it, the response has only the awaited_store_ids that remain after the declaration.
 	IsCheck       bool `protobuf:"varint,3,opt,name=is_check,json=isCheck,proto3" json:"is_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
