@@ -267,7 +267,8 @@ type LatencySummary struct {
 	// The latency that two thirds of the recent samples reach.
 	SustainedMicros uint32 `protobuf:"varint,1,opt,name=sustained_micros,json=sustainedMicros,proto3" json:"sustained_micros,omitempty"`
 	// Separate latency spikes in the last 30 s.
-	SpikeCount    uint32 `protobuf:"varint,2,opt,name=spike_count,json=spikeCount,proto3" json:"spike_count,omitempty"`
+	SpikeCount uint32 `protobuf:"varint,2,opt,name=spike_count,json=spikeCount,proto3" json:"spike_count,omitempty"`
+	// For commits, at least the latest sample.
 	MedianMicros  uint32 `protobuf:"varint,3,opt,name=median_micros,json=medianMicros,proto3" json:"median_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

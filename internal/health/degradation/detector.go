@@ -202,7 +202,11 @@ func (d *Detector) sampleCommits(now time.Time, local LocalState) {
 		d.commitSampleCount++
 		d.commits.addSample(now, max(local.RunningCommitLatency, local.LastCommitLatency))
 	}
-	d.commitSummary = d.commits.buildSummary(now)
+	// MedianMicros is the peers' reference. Longer commits yield fewer samples, so when all disks
+	// become slow together, it would otherwise rise only after the fastest one has become an outlier.
+	if d.commitSummary = d.commits.buildSummary(now); d.commitSummary != nil {
+		d.commitSummary.MedianMicros = max(d.commitSummary.MedianMicros, convertToMicros(d.commits.latencies[d.commits.lastIndex]))
+	}
 }
 
 // comparePeers takes the lowest reference for their delay.

@@ -69,6 +69,20 @@ func TestOverloadOfManyNodesDegradesNone(t *testing.T) {
 	}
 }
 
+// A commit yields at most maxSamplesPerCommit samples, so the fastest of the slow disks fills its series first.
+func TestDisksThatBecomeSlowTogetherAreNoOutliers(t *testing.T) {
+	m := newModel(3)
+	m.runFor(3 * time.Second)
+	for index, duration := range []time.Duration{800 * time.Millisecond, 2 * time.Second, 2 * time.Second} {
+		m.nodes[index].commitDuration = duration
+	}
+	m.runFor(time.Minute)
+	require.Empty(t, m.listEverDegraded())
+	m.nodes[0].commitDuration, m.nodes[1].commitDuration = 0, 0
+	m.runFor(4 * time.Second)
+	require.Equal(t, []int{2}, m.listEverDegraded(), "only node 2 is still slow")
+}
+
 // Each node runs for 30 of every 100 ms, and node 0 does so while the others are stopped.
 func TestNodesThatAreThrottledAlikeAreNoOutliers(t *testing.T) {
 	throttled := conditions{ownPause: 60 * time.Millisecond}

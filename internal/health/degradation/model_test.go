@@ -10,6 +10,8 @@ import (
 type conditions struct {
 	delay, commitLatency time.Duration
 	lossShare            float64
+	// commitDuration makes each commit span several Intervals.
+	commitDuration time.Duration
 	// The node is stopped for pause at the start of each pausePeriod.
 	pause, pausePeriod time.Duration
 	// ownPause is what the node measures of its throttling.
@@ -30,6 +32,8 @@ type modelNode struct {
 	wasUnreachable                       bool
 	peerIndexes                          []int
 	diskLimitedTime                      time.Duration
+	// runningCommitTime and lastCommitDuration follow commitDuration.
+	runningCommitTime, lastCommitDuration time.Duration
 	// lagTimes and timelyTimes hold the outcomes of sparse uploads by store ID.
 	lagTimes, timelyTimes map[uint64]time.Time
 }
@@ -117,10 +121,13 @@ func (m *model) drawDelay(n *modelNode) time.Duration {
 
 func (m *model) stepNode(index int) {
 	n := m.nodes[index]
-	if !n.isIdle {
-		n.commitCount++
+	if n.runningCommitTime += Interval; n.runningCommitTime >= n.commitDuration {
+		if n.runningCommitTime, n.lastCommitDuration = 0, n.commitDuration; !n.isIdle {
+			n.commitCount++
+		}
 	}
-	local := LocalState{CommitCount: n.commitCount, LastCommitLatency: n.commitLatency + time.Millisecond, Failure: n.payloadFailure, IsCatchingUp: n.isCatchingUp}
+	local := LocalState{CommitCount: n.commitCount, Failure: n.payloadFailure, IsCatchingUp: n.isCatchingUp}
+	local.LastCommitLatency, local.RunningCommitLatency = n.commitLatency+n.lastCommitDuration+time.Millisecond, n.runningCommitTime
 	local.BulkRate, local.IsLinkSaturated = n.bulkRate, true
 	if n.isThrottling {
 		n.diskLimitedTime += Interval

@@ -64,11 +64,15 @@ func (s *latencySeries) buildSummary(now time.Time) *pb.LatencySummary {
 	var micros [sampleCount]uint32
 	for i, latency := range s.latencies {
 		if !s.times[i].Before(start) {
-			micros[i] = uint32(min(latency.Microseconds(), math.MaxUint32))
+			micros[i] = convertToMicros(latency)
 		}
 	}
 	slices.Sort(micros[:])
 	return &pb.LatencySummary{SustainedMicros: micros[sampleCount/3], MedianMicros: micros[sampleCount/2], SpikeCount: uint32(len(s.spikes))}
+}
+
+func convertToMicros(latency time.Duration) uint32 {
+	return uint32(min(latency.Microseconds(), math.MaxUint32))
 }
 
 // baseline is the shortest round trip to one peer. It measures distance, which is no fault.
