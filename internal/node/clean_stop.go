@@ -49,7 +49,11 @@ func (n *Node) chooseWitnesses() []identity.Witness {
 			unreachableCount++
 		}
 	}
-	return identity.ChooseWitnesses(peersByZone, unreachableCount)
+	witnesses := identity.ChooseWitnesses(peersByZone, unreachableCount)
+	if witnesses == nil {
+		n.config.Logger.Warn("too few reachable peers outside the zone can witness this stop; after a reboot the replicas wait for all other voters", "unreachable_peers", unreachableCount)
+	}
+	return witnesses
 }
 
 // saveConfigurations lets the proof cover the groups that have moved. Those that it misses only wait as after a crash.
