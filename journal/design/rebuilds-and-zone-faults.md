@@ -61,3 +61,17 @@ Does the change speed up the rebuild of groups of 400 MiB? Six machines with 4 c
 | 26eadf33 | 218, 182, 371 | 1.2, 1.2, 1.2 | 25, 64, 18 | 26, 56, 71 |
 
 That commit has both the budget and the omitted check, so these runs do not separate them. The ranges of the rates touch.
+
+## The seconds after a zone's start
+
+A temporary build logged every envelope, campaign, piece, fetch and client failure of the groups without a leader, on 9 local nodes. Times count from the start of the zone's processes.
+
+| Time, ms | Before | Cause | Change |
+|---|---|---|---|
+| 280 | The store is loaded, and its witnesses have confirmed. | | |
+| 280 to 920 | The survivors get log queries, and drop their reports. | The starting node dials before its server accepts. The dial that this prompts failed, and the next came after the full backoff of 640 ms. Every restart lost that time. | A prompt resets the backoff. |
+| 990 to 1,890 | A survivor's pre-vote arrives before its report, and is discarded. | The next came after a backoff of 0.5 to 4 s, or 0.4 s later for its rank behind the rebooted voter. A leader's second heartbeat could be deferred for 1 s. | A report ends those delays. |
+
+The last write then succeeded after 1.1 s instead of 2.1 s, in one run each on a busy host.
+
+The question for separate machines: do hot groups still resume seconds later there, and what delays the writes of a planned reboot and of a killed zone beside a slow survivor?
