@@ -12,6 +12,7 @@ package disk
 import (
 	"log/slog"
 	"math/bits"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,8 +41,8 @@ const (
 
 type reserve struct {
 	ballast, startBallast, rewriteBallast, compactionBallast ballast
-	// borrowedBallast is the last segment that has been the rewrite ballast. Its keptBytes are the copy.
-	borrowedBallast atomic.Pointer[ballast]
+	// borrowedBallasts maps the path of each segment that has been the rewrite ballast to a *ballast, until endLoan. Its keptBytes are the copy.
+	borrowedBallasts sync.Map
 	// fillToken is a channel because it is held across I/O.
 	fillToken chan struct{}
 	// isStarting is set from OpenMainStore until FinishStart, and isCompacting during RunWithCompactionReserve.
@@ -104,9 +105,8 @@ func (v *Volume) releaseSpace(category vfs.DiskWriteCategory, stepBytes int64) b
 		return a.rewriteBallast.shrinkFile(rewriteStepBytes)
 	default:
 		// A rewrite returns the ballast only after its checkpoint, which may be this write.
-		borrowed := a.borrowedBallast.Load()
 		return a.startBallast.shrinkFile(stepBytes) || a.rewriteBallast.shrinkFile(stepBytes) ||
-			a.compactionBallast.shrinkFile(stepBytes) || (borrowed != nil && borrowed.shrinkFile(stepBytes))
+			a.compactionBallast.shrinkFile(stepBytes) || a.shrinkBorrowedBallast(stepBytes)
 	}
 }
 

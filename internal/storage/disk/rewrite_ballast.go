@@ -43,7 +43,7 @@ func (v *Volume) BorrowRewriteBallast(path string) (file vfs.File, sizeBytes int
 		return nil, 0
 	}
 	borrowed := &borrowedFile{&mainStoreFile{File: file, fs: &mainStoreFS{FS: v.overlay, volume: v}, category: SurvivorCategory}, newBallast(b.fs, path, b.logger)}
-	a.borrowedBallast.Store(&borrowed.ballast)
+	a.borrowedBallasts.Store(path, &borrowed.ballast)
 	return borrowed, sizeBytes
 }
 
@@ -65,9 +65,20 @@ func (f *borrowedFile) Write(data []byte) (int, error) {
 	return writtenCount, err
 }
 
+// shrinkBorrowedBallast reports whether any loan had an unwritten end. During a second rewrite, only that of the first may have one.
+func (r *reserve) shrinkBorrowedBallast(releasedBytes int64) bool {
+	for _, value := range r.borrowedBallasts.Range {
+		if value.(*ballast).shrinkFile(releasedBytes) {
+			return true
+		}
+	}
+	return false
+}
+
 // endLoan precedes any other change of the segment at path. A concurrent release would extend it, or create it again.
 func (r *reserve) endLoan(path string) {
-	if b := r.borrowedBallast.Load(); b != nil && b.path == path {
+	if value, exists := r.borrowedBallasts.LoadAndDelete(path); exists {
+		b := value.(*ballast)
 		defer b.lock()()
 		b.keptBytes.Store(unlimitedBytes)
 	}

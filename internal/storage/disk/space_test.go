@@ -165,6 +165,39 @@ func TestWALUsesTheUnwrittenEndOfABorrowedBallast(t *testing.T) {
 	})
 }
 
+// The second rewrite can fill its file. Its checkpoint then needs the end of the first one's, which only that checkpoint returns.
+func TestWALUsesTheFirstBorrowedBallastDuringASecondRewrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const victimPath = "/node/" + SegmentPrefix + "1.log"
+		f := newBallastFixture(t)
+		f.SetMainStoreBytes(8 * mebibyte)
+		advanceTime(2 * spacePollInterval)
+		writeBlock := func(file vfs.File) error {
+			_, err := file.Write(make([]byte, BlockBytes))
+			return errors.Join(err, file.Close())
+		}
+		victim, err := f.faults.Create(victimPath, SegmentCategory)
+		require.NoError(t, err)
+		require.NoError(t, writeBlock(victim))
+		wal, err := f.MainStoreFS().Create("/node/1.log", walCategory)
+		require.NoError(t, err)
+		f.setFreeBytes(0)
+		advanceTime(spacePollInterval)
+		f.space.ballast.removeFile()
+		f.space.startBallast.shrinkFile(unlimitedBytes)
+		f.setFreeBytes(0)
+
+		first, _ := f.BorrowRewriteBallast("/node/" + SegmentPrefix + "2.data")
+		require.NoError(t, writeBlock(first))
+		require.True(t, f.ReplaceRewriteBallast(victimPath))
+		second, borrowedBytes := f.BorrowRewriteBallast("/node/" + SegmentPrefix + "3.data")
+		require.EqualValues(t, BlockBytes, borrowedBytes)
+		require.NoError(t, writeBlock(second))
+		f.StopWaitingForSpace()
+		require.NoError(t, writeBlock(wal))
+	})
+}
+
 // A restart with a lower cap keeps the larger file.
 func TestReserveIsLowBeforeAnOversizedStartBallastHasNoSpareBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

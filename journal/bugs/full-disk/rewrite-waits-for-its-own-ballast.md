@@ -22,3 +22,9 @@ The test itself then passed 810 of 810 runs, which alone would prove little at t
 3. **A deadlock.** A trace of the file operations showed it: a rewrite renames `ballast.rewrite` to its new segment, writes 9 KiB of the 80,
    and then waits for its checkpoint, whose 700 bytes get no space. The quarter segment that the ballast has for that checkpoint was inside the borrowed file. The
    unwritten end of that file is now the last ballast that a commit or a checkpoint may release. `disk.TestWALUsesTheUnwrittenEndOfABorrowedBallast`.
+
+## The same deadlock in a second rewrite
+
+Only the last borrowed file could be released. A second rewrite borrows the victim, which may have no spare block, so its checkpoint could not reach the room in the first file.
+That needs a spent `ballast.start` and a victim with under one block of garbage. A temporary test compacted 600 segments of 2.5 KiB in turn at zero free bytes: 3 of 8 runs
+stalled for good, and 0 of 30 now that every borrowed file can be released. `disk.TestWALUsesTheFirstBorrowedBallastDuringASecondRewrite`.
