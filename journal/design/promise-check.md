@@ -169,3 +169,55 @@ for a sideloaded append with an unknown outcome, but pipelines only inline recor
 
 At ca43623, new seeds 73100 and 73101 with 40 s of faults passed on the first attempt: 774,094 calls, of which 642,872 succeeded, and
 42,302 pages of tails, under 249 faults. So did the 8 tests that run e5d310c or 99022a9.
+
+## Cluster version 5, on real file systems (issue 37)
+
+The list was made again from the brief and the manual, by a model that wrote no product code. The two existing checkers left these gaps:
+
+- Their power loss is the fault layer's, their reboot a flag, and their disk image a copy with a relinked inode. A mistake that the product and the
+  fault layer share would pass both.
+- No history had `--trust-disk`, `node mark-lost`, `WatchRoutes`, nearby reads or `timeout_ms`. Links and jobs were in use only during their own fault.
+- No fault replaced or rolled back one volume of a node's two, or cut the power during a move of side files.
+
+A separate program of about 1,900 lines closes them. It is not in the repository, because it needs root, and it imports only `api` and `client`. Each node
+has a network namespace, and two ext4 or XFS volumes on loop devices in memory; one node has a single volume, and one has `--trust-disk`. A run has six
+nodes in three zones, or three nodes, with or without TLS.
+
+| Fault | How |
+|---|---|
+| Power loss of a node, a zone or all; reboot of all | The file system's shutdown ioctl without a log flush; a new mount |
+| Kill, pause; cuts of a node, of a zone and in one direction | Signals; packets go to an absent MAC address. With an odd seed, further pauses overlap every fault. |
+| Full data or side volume, on one node with a power loss, or on all | `fallocate` down to 0 or 4 MiB |
+| Rollback of both volumes, or of one, to a running node or a clean stop | A block image under `fsfreeze`. It then forms a majority with a zone that was cut off, while the other holders are down. |
+| A new data volume, side volume, or both; a move of the side files | The manual's steps, with power losses in between |
+| A zone's maintenance, with a death in another; power loss of all, and `mark-lost` | Every group must then take a write within a minute. |
+| Overload | Links of 24 Mbit/s under a flood with `timeout_ms` |
+
+All clients run throughout. Each node has a consumer that tails, reads nearby, and links or downloads.
+
+| Promise | Rule |
+|---|---|
+| Durability, one log | Each acknowledgement, page, tail, download, link and restored record has the final log's bytes at its offset. So has every replica at the end. |
+| Linearizability | No leader read or new append falls below what any earlier call had returned. No read shows a record before it was sent. Follower reads reach `MinOffset`. |
+| Outcomes, batches, keys, conditions, order | No record is refused and saved, saved twice or in part, at an unexpected offset, or out of its stream's order. Shed appends count as refused. Keys outlive truncation and restore. |
+| Fences, cursors, retention | No append of an earlier epoch follows a fence. No acknowledged command is undone, and nothing is truncated unasked. |
+| Accounting | Every status equals the sum over the final log. At the end the side files on disk equal the reported count, and `verify` and `fsck` find nothing. |
+| Imports | Killed and repeated commands, with moved files, with and without IDs, save each file once and in order. |
+| Jobs | Between a successful pause or cancellation and the resumption, no new record of the job is acknowledged. |
+| Links | A reported file has its bytes after a power loss, and after its record's truncation. |
+| Routes | Watchers that resume from versions never lack a group or go back to an earlier ID, and end equal to the catalog. |
+| Backups | Killed runs and `prune` harm nothing. The oldest kept and the latest generation restore into a new cluster, with everything acknowledged before their start. |
+
+**The checker can fail.** Each run alters its own history in 23 ways, and requires the matching report. Two losses that the manual documents were also
+planted in real clusters: a rollback of all nodes gave 337 reports of lost records, and an image under `--trust-disk` 3,468. The same image without that flag gives none.
+
+My first rollback fault proved little: the lagging zone had met the node after the image, so a handshake exposed it. The cut now precedes the image.
+
+| Finding of the first pass | Verdict |
+|---|---|
+| `Group.GetStatus` ignores `ReadOptions.MinOffset`, so a follower's status can lack the caller's own write. Release a8ff57eb does too. | Product. Its documentation now says so (9c548d72), and the rule applies to pages only. |
+| A node had just been replaced, and had no replicas yet. Another then shared groups with only three peers outside its zone, and its stop left no proof. A death during that maintenance stopped 13 of 48 groups (seed 101). | Within the manual's rule, but nothing showed it. The node now logs a warning, and the check requires writes only after a recorded clean stop. |
+| `LinkRecord` failed with an I/O error (seeds 103, 105). | The check. It had cut that volume's power. |
+
+Not recorded here: `--stamp-dir`, the shares of job weights and rates, which replica serves a nearby read, and whether a manual group stays in place. The loop
+devices keep every write that has reached them, so a missing flush of a device's cache would pass.
