@@ -65,3 +65,39 @@ groups without a majority it kept the dead leader, which listings omit. A change
 
 The balancer and the three callers of `health.Judge` were read for removable lines. The callers share the verdict and differ in their evidence, and each balancing rule has its own
 hysteresis. A search for repeated blocks of four lines found almost only imports. Nothing was removed.
+
+## The whole table again
+
+Commit 3299f106 on a quiet machine; [the figures](../../docs/performance.md#many-groups) are those of 0479a549 within their spread. New are the appends' p99 of each second, beside the nodes' counts of collections:
+
+| Run | 3 s before the clients, ms | Worst second with them | 25 s after the cluster was healthy | Collections meanwhile on the three nodes that the clients name |
+|---|---|---|---|---|
+| 1 | 21-36 | 90 | 6-10 | 1 |
+| 2 | 33-61 | 326 | 7-27 | 4 |
+| 3 | 44-52 | 315 | 8-22 | 2 |
+| 4, with two watchers | 49-92 | 285 | 7-16 | 4 |
+
+**The measurement has two loads in it.** The p99 is outside the bound before any client starts, and inside it a few seconds after the last. In that time the nodes use 5 to 8 cores and write 30 to 80 MiB/s, and a watcher
+receives thousands of changes, so the balancer is probably still moving the leaderships that the restart left uneven. The seconds above 100 ms come only in the runs in which those three nodes collected more than once.
+They have 4 cores and 3.5 GiB each. In a profile of the meta leader, the collector had 22% of the CPU time, the route cache 13%, and encoding 8%; no function stands out. With 100,000 groups, a client costs all nodes together 10 ms of CPU time.
+I did not time the start on a settled cluster of this size, and changed nothing.
+
+A restore of 20,000 one-record groups cost three nodes 41 CPU-seconds and the command 23, or 3.2 ms per group. Each group is a lookup, a creation of its own, a status, three commands and an append, one after
+the other. Only requests that carry many groups would remove that, and the wire format has none for commands.
+
+`verify` of a store that had just been written read 3.3, 1.6 and 0.93 times its size in three consecutive runs. The nodes wrote 1,608, 716 and 15 MiB meanwhile, so the first two include segment rewrites.
+
+## Review of watchers, chunks and the scan
+
+Read, and tried on 5 nodes with up to 55,000 groups. No wrong answer was found.
+
+| Trial | Result |
+|---|---|
+| The meta leader is killed during a creation of 15,000 groups, three times | Each finishes in 4 to 5 s, with exactly those groups. `verify` passes. |
+| One watcher runs through all trials, and one is stopped through those three failovers | Both equal the listing once balancing has ended, and differ by up to 5,600 routes while it runs |
+| SIGTERM of a node whose watcher does not read | It stops in 0.3 s |
+| 1,000,000 groups, with a second, stopped watcher | Current after 8.9 s, and 17.5 s after a kill of the meta leader |
+| All disks reach zero free bytes during a creation of 10,000 groups | The command times out with "no answer from node", which does not name the cause. A single creation or deletion takes about 2 s. A rerun with space completes it. |
+
+`verify`, `recover` and the waits had suspended their timeout, so they retried without end after their only node died. A status call every 3 s now counts as progress. A timeout for each attempt was no option,
+because one call can take hours. A damaged pack stays a known issue: a run would have to fetch the former ranges of every kept generation, which the cluster may have truncated.
