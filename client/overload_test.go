@@ -267,6 +267,6 @@ func TestUploadsAtThreeTimesTheCapacityKeepTheGoodput(t *testing.T) {
 		if capacity := int64((duration - warmUpTime) / sink.serviceTime); savedCount.Load() < capacity/2 {
 			violation = fmt.Errorf("%d uploads succeeded, although the node can serve %d", savedCount.Load(), capacity)
 		}
-		knownbug.ExpectFailure(t, "Under a lasting overload, uploads can all time out", violation)
+		knownbug.ExpectFailure(t, "Under a lasting overload, uploads and small HTTP or gRPC `Append` calls can all time out", violation)
 	})
 }

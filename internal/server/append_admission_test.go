@@ -19,8 +19,8 @@ import (
 )
 
 // offerAppends offers loadFactor times the capacity of a FIFO server with 250 answers per second, on
-// virtual time. It counts the results of the appends that arrive after warmUpTime.
-func offerAppends(t *testing.T, isAssumed bool, loadFactor int, timeout, warmUpTime, duration time.Duration) (timelyCount, refusedCount, lateCount int64) {
+// virtual time. It counts the results of the appends that arrive after warmUpTime. With isCall, each is a small call of its own.
+func offerAppends(t *testing.T, isAssumed, isCall bool, loadFactor int, timeout, warmUpTime, duration time.Duration) (timelyCount, refusedCount, lateCount int64) {
 	const serviceTime = 4 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		service := &logService{node: &node.Node{}, limits: &limits{appendBytes: semaphore.NewWeighted(64 << 20)}}
@@ -37,6 +37,9 @@ func offerAppends(t *testing.T, isAssumed bool, loadFactor int, timeout, warmUpT
 			t.Cleanup(cancel)
 			if isAssumed {
 				deadline = appendDeadline{time: time.Now().Add(assumedAppendTimeout), isAssumed: true}
+			}
+			if isCall {
+				deadline = service.selectCallDeadline(request, deadline)
 			}
 			if service.isTooLate(request, deadline) {
 				count(&refusedCount, isMeasured)
@@ -63,15 +66,25 @@ func offerAppends(t *testing.T, isAssumed bool, loadFactor int, timeout, warmUpT
 
 func TestNodeKeepsItsGoodputAtThreeTimesItsCapacity(t *testing.T) {
 	for _, isAssumed := range []bool{false, true} {
-		timelyCount, refusedCount, lateCount := offerAppends(t, isAssumed, 3, 2*time.Second, 8*time.Second, 28*time.Second)
+		timelyCount, refusedCount, lateCount := offerAppends(t, isAssumed, false, 3, 2*time.Second, 8*time.Second, 28*time.Second)
 		require.Greater(t, timelyCount, int64(20*250*8/10), "isAssumed=%t", isAssumed)
 		require.Greater(t, refusedCount, 10*lateCount, "isAssumed=%t", isAssumed)
 	}
 }
 
+func TestSmallCallsKeepTheirGoodputAtThreeTimesTheCapacity(t *testing.T) {
+	for _, isAssumed := range []bool{false, true} {
+		var violation error
+		if timelyCount, _, _ := offerAppends(t, isAssumed, true, 3, 2*time.Second, 8*time.Second, 28*time.Second); timelyCount <= 20*250*8/10 {
+			violation = fmt.Errorf("%d calls with isAssumed=%t were answered in time, although the node can serve 5,000", timelyCount, isAssumed)
+		}
+		knownbug.ExpectFailure(t, "Under a lasting overload, uploads and small HTTP or gRPC `Append` calls can all time out", violation)
+	}
+}
+
 func TestNodeShedsNoBurstWithinItsDeadline(t *testing.T) {
 	for _, isAssumed := range []bool{false, true} {
-		_, refusedCount, lateCount := offerAppends(t, isAssumed, 3, 5*time.Second, 0, 2*time.Second)
+		_, refusedCount, lateCount := offerAppends(t, isAssumed, false, 3, 5*time.Second, 0, 2*time.Second)
 		require.Zero(t, refusedCount+lateCount, "isAssumed=%t", isAssumed)
 	}
 }
