@@ -275,9 +275,16 @@ func (r timeoutReader) Read(buffer []byte) (int, error) {
 	return r.countingConn.Read(buffer)
 }
 
+type dataMessagesKey struct{}
+
+// withDataMessages makes the downloads of the returned context use no payload connection.
+func withDataMessages(ctx context.Context) context.Context {
+	return context.WithValue(ctx, dataMessagesKey{}, true)
+}
+
 // openStream opens a stream of method.
 func (n *node) openStream(ctx context.Context, method string, open func(context.Context) (grpc.ClientStream, error)) (grpc.ClientStream, error) {
-	if method == api.Log_ReadRecord_FullMethodName {
+	if method == api.Log_ReadRecord_FullMethodName && ctx.Value(dataMessagesKey{}) == nil {
 		download := &downloadStream{payloadStream: payloadStream{ctx: ctx, node: n}, open: open}
 		return download, download.openCall()
 	}

@@ -222,6 +222,9 @@ func (r *recordRead) attempt(ctx context.Context, target *node) error {
 	if err != nil {
 		return err
 	}
+	if r.record != nil {
+		ctx = withDataMessages(ctx) // A firewall that has stalled one node's payload connection would stall each replica's in turn.
+	}
 	stream, err := api.NewLogClient(connection).ReadRecord(ctx, r.request)
 	if err != nil {
 		return err

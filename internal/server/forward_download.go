@@ -150,7 +150,7 @@ func (d *routedDownload) forward(next hop) error {
 	if err := c.response.Reserve(c.ctx, forwardedDownloadBytes); err != nil {
 		return c.memory.convertShortage(err)
 	}
-	u, err := d.startTransfer(next)
+	u, err := startDownload(next.link.pendingDownloads, func() (*upstream, error) { return c.startUpstream(next, trafficDownloads, d.request) })
 	if err != nil {
 		return err
 	}
@@ -169,15 +169,15 @@ func (d *routedDownload) forward(next hop) error {
 	return err
 }
 
-// startTransfer repeats a call that the other node leaves unanswered while the link's pendingDownloads is full.
+// startDownload repeats a call that the other node leaves unanswered while the link's pendingDownloads is full.
 // That node's memory.Pool serves a starved queue from both ends, so calls in its middle would block every later
 // download of the link. Two repetitions are the limit, because each restarts that node's timeout for a hung disk.
-func (d *routedDownload) startTransfer(next hop) (*upstream, error) {
-	u, err := d.call.startUpstream(next, trafficDownloads, d.request)
+func startDownload(pendingDownloads chan struct{}, startCall func() (*upstream, error)) (*upstream, error) {
+	u, err := startCall()
 	for timeout := stallTimeout / 2; err == nil && timeout <= stallTimeout; timeout *= 2 {
 		isCancelled, cancel := make(chan bool, 1), u.close
 		timer := time.AfterFunc(timeout, func() {
-			isFull := len(next.link.pendingDownloads) == cap(next.link.pendingDownloads)
+			isFull := len(pendingDownloads) == cap(pendingDownloads)
 			if isFull {
 				cancel()
 			}
@@ -187,7 +187,7 @@ func (d *routedDownload) startTransfer(next hop) (*upstream, error) {
 		if timer.Stop() || !<-isCancelled {
 			break
 		}
-		u, err = d.call.startUpstream(next, trafficDownloads, d.request)
+		u, err = startCall()
 	}
 	return u, err
 }

@@ -149,7 +149,7 @@ func TestGoClientMovesDataOnPayloadConnections(t *testing.T) {
 				_, err := group.ReadRecord(ctx, 0, &downloaded, client.ReadOptions{})
 				require.NoError(t, err)
 				require.True(t, bytes.Equal(data, downloaded.Bytes()))
-				require.Positive(t, dialer.dialCount.Load())
+				require.EqualValues(t, 1, dialer.dialCount.Load(), "the download has resumed on another replica's payload connection")
 				status, err := group.GetStatus(ctx, client.ReadOptions{})
 				require.NoError(t, err)
 				require.EqualValues(t, 1, status.NextOffset)
