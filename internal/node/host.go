@@ -48,6 +48,7 @@ func (h workerHost) GetStore(storeID uint64) replica.StoreStatus {
 	peer := h.node.transport.GetPeer(storeID)
 	return replica.StoreStatus{
 		Live: peer.Live, CannotSend: peer.CannotSend, Stalled: peer.Stalled || peer.PayloadsFail, Draining: peer.Draining, Degraded: peer.Degraded,
+		IsDialing:          peer.IsDialing,
 		OnlyPayloadsFail:   peer.PayloadsFail && !peer.Stalled,
 		ProducerLimitSteps: peer.ProducerLimitSteps,
 		Space:              disk.SpaceLevel(peer.Space),

@@ -100,6 +100,8 @@ type StoreStatus struct {
 	Live bool
 	// CannotSend means that none of its messages reaches this store, even if it is Live.
 	CannotSend bool
+	// IsDialing means that this store has no session to it. After a start, a dead store is Live for another second.
+	IsDialing bool
 	// Stalled means that its WAL has stopped syncing, or that it cannot store payloads.
 	Stalled bool
 	// OnlyPayloadsFail means that it is Stalled although its WAL syncs.

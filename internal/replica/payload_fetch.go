@@ -101,8 +101,9 @@ func (s *Set) mayQuorumNeedStore(group *pb.Descriptor) bool {
 		case member.StoreId == s.StoreID:
 			isVoter = true
 		default:
-			priority := s.Host.GetStore(member.StoreId).getLeaderPriority()
-			hasFailedVoter = hasFailedVoter || (priority != priorityHealthy && priority != priorityDraining)
+			store := s.Host.GetStore(member.StoreId)
+			priority := store.getLeaderPriority()
+			hasFailedVoter = hasFailedVoter || store.IsDialing || (priority != priorityHealthy && priority != priorityDraining)
 		}
 	}
 	return isVoter && hasFailedVoter
