@@ -26,6 +26,20 @@ func TestFetchOfACommittedPayloadBecomesUrgentWhenAnotherVoterFails(t *testing.T
 	}
 }
 
+// A store that has just started counts a dead voter as live until the first timeout of its failure detector.
+func TestFetchBecomesUrgentWithoutASessionToAnotherVoter(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		s.node3.areFetchesSuspended = true
+		s.commitOperation(s.node1, s.newImport(), s.node2)
+		s.runFor(2 * time.Second)
+		require.Zero(t, s.counts["urgent fetch"], "no quorum waits for the follower")
+		view := s.node3.getPeer(s.node2.id)
+		view.isFrozen, view.status.IsDialing = true, true
+		s.waitFor(2*replica.TickInterval, "an urgent fetch", func() bool { return s.counts["urgent fetch"] > 0 })
+		view.isFrozen = false
+	})
+}
+
 // Every store is live, so only the leader's commit index tells the follower that it is needed.
 func TestFetchBecomesUrgentWhenItsEntryDoesNotCommit(t *testing.T) {
 	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
