@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -123,25 +122,28 @@ func undrainNode(ctx context.Context, s *session, args []string) error {
 	return s.printNode(s.client.SetNodeState(ctx, args[0], api.NodeState_NODE_STATE_ACTIVE))
 }
 
+// These describe a node of api.OmitLostNodeResponse.WaitingAddresses.
+const (
+	remainingWaitCause = "started from files that may lack acknowledged writes, or has groups without a remaining majority"
+	remainingWaitStep  = "Its groups may have no leader until `sidelog recover group --all`: see docs/runbooks/waiting-after-reboot.md."
+)
+
 func newNodeMarkLostCommand(options *globalOptions) *cobra.Command {
 	command := newCommand("mark-lost ADDRESS...", "Declare that dead nodes will not return, so that no group waits for them")
 	command.Long = "Declare that dead nodes will not return. No rebooted node waits for them, their replicas are replaced at once,\n" +
-		"and their groups can be recovered. It needs no meta group. The exit code is 1 if a node that answers keeps waiting for them.\n\n" +
+		"and their groups can be recovered. It needs no meta group. It names each node that keeps waiting for them.\n\n" +
 		"If another node's disk was restored from an image, this can lose acknowledged records and reuse their offsets.\n" +
 		"Then start every other node first, and never start the lost ones again."
 	command.RunE = options.withClient(func(ctx context.Context, s *session, addresses []string) error {
 		// The meta group may wait for all of them, so the catalog comes last. Earlier releases lack the first call.
 		omissions := map[string]*api.OmitLostNodeResponse{}
-		var waitErr error
 		for _, address := range addresses {
 			response, err := s.client.OmitLostNode(ctx, address)
 			if err != nil && api.GetCode(err) != api.Code_CODE_UPGRADE_REQUIRED {
 				return err
 			}
 			if waiting := response.GetWaitingAddresses(); len(waiting) > 0 {
-				fmt.Fprintf(s.command.ErrOrStderr(), "%s started from files that may lack acknowledged writes, or has groups without a remaining majority, and keeps waiting for %s\n",
-					strings.Join(waiting, ", "), address)
-				waitErr = errors.New("the nodes are marked as lost, but groups still have no leader; run 'sidelog recover group --all', or see docs/runbooks/waiting-after-reboot.md")
+				fmt.Fprintf(s.command.ErrOrStderr(), "%s %s, and keeps waiting for %s. %s\n", strings.Join(waiting, ", "), remainingWaitCause, address, remainingWaitStep)
 			}
 			omissions[address] = response
 			s.watchdog.reportProgress()
@@ -156,11 +158,15 @@ func newNodeMarkLostCommand(options *globalOptions) *cobra.Command {
 			case err != nil:
 				return fmt.Errorf("the running nodes know that %s is lost, but the catalog does not; follow `sidelog status`, and repeat this command: %w", address, err)
 			}
-			if err := s.printTable(status, buildNodeRows(status)); err != nil {
+			result, waiting := convertMessage(status), omissions[address].GetWaitingAddresses()
+			if result["waiting_addresses"] = append([]string{}, waiting...); len(waiting) > 0 {
+				result["waiting_cause"], result["next_step"] = remainingWaitCause, remainingWaitStep
+			}
+			if err := s.printTable(result, buildNodeRows(status)); err != nil {
 				return err
 			}
 		}
-		return waitErr
+		return nil
 	})
 	return command
 }

@@ -53,9 +53,13 @@ func TestMarkLostIsTheOnlyStepAfterAPowerLoss(t *testing.T) {
 			for _, node := range cluster.Nodes[nodeCount-lostCount:] {
 				args = append(args, node.Advertise)
 			}
-			marked := clitest.RunJSONLines[struct{ State string }](sh, args...)
+			marked := clitest.RunJSONLines[struct {
+				State            string
+				WaitingAddresses []string `json:"waiting_addresses"`
+			}](sh, args...)
 			require.Len(t, marked, lostCount)
 			require.Equal(t, "lost", marked[0].State)
+			require.Empty(t, marked[lostCount-1].WaitingAddresses)
 			sh.WithInput("second").Run("append", "events")
 			require.Equal(t, "first\nsecond\n", sh.Run("read", "events", "--from", "0"))
 			require.EqualValues(t, 2, sh.GetGroupStatus("events").GroupId)
@@ -134,7 +138,7 @@ func TestMarkLostNamesTheNodesThatKeepWaiting(t *testing.T) {
 }
 
 // The declarations give the meta group its quorum back, so the catalog takes them.
-func TestMarkLostFailsIfARebootedVoterHasNoRemainingMajority(t *testing.T) {
+func TestMarkLostNamesARebootedVoterWithoutARemainingMajority(t *testing.T) {
 	devtest.RunInParallel(t)
 	sh, cluster := clitest.StartFiveNodes(t)
 	waitForMaxClusterVersion(sh)
@@ -145,7 +149,10 @@ func TestMarkLostFailsIfARebootedVoterHasNoRemainingMajority(t *testing.T) {
 	devtest.KillNodes(t, voters...)
 	rebootNode(t, voters[0])
 	clitest.WaitUntil(t, "the node waits", func() bool { return logContains(voters[0], "sidelog node mark-lost") })
-	sh.RequireFailure(voters[0].Advertise+" .* keeps waiting for (?s:.*)are marked as lost", "node", "mark-lost", voters[1].Advertise, voters[2].Advertise)
+	stdout, stderr, err := sh.TryRun("node", "mark-lost", voters[1].Advertise, voters[2].Advertise, "--json")
+	require.NoError(t, err, stderr)
+	require.Regexp(t, voters[0].Advertise+" .* keeps waiting for "+voters[2].Advertise+".*sidelog recover group", stderr)
+	require.Contains(t, stdout, fmt.Sprintf(`"waiting_addresses":[%q]`, voters[0].Advertise))
 	require.Contains(t, sh.Run("recover", "group", "--all", "--accept-data-loss"), "kept offsets [0, 1)")
 }
 

@@ -66,10 +66,6 @@ func TestGroupAcknowledgesNothingDuringItsRecovery(t *testing.T) {
 	require.Equal(t, groupID, sh.ListGroupIDs()["g"])
 }
 
-type awaitedNodes struct {
-	Addresses []string `json:"awaited_addresses"`
-}
-
 func TestRecoverGroupDoesNotCountAnUnconfirmedCopyAsAVoter(t *testing.T) {
 	devtest.RunInParallel(t)
 	sh, cluster := clitest.StartFiveNodes(t)
@@ -83,10 +79,7 @@ func TestRecoverGroupDoesNotCountAnUnconfirmedCopyAsAVoter(t *testing.T) {
 	require.NoError(t, exec.Command("cp", "-a", copied.Directory, copied.Directory+"-copy").Run())
 	copied.Command[slices.Index(copied.Command, copied.Directory)] += "-copy"
 	devtest.StartNodes(t, copied)
-	clitest.WaitUntil(t, "the node waits", func() bool {
-		return len(clitest.RunJSON[awaitedNodes](sh, "node", "status", copied.Advertise).Addresses) > 0
-	})
-	sh.RequireFailure(copied.Advertise+" started from files(?s:.*)are marked as lost", "node", "mark-lost", lost.Address)
+	sh.MarkLost(lost)
 
 	require.Contains(t, sh.Run("recover", "group", "--all", "--accept-data-loss"), "kept offsets [0, 1)")
 	sh.WithInput("next").Run("append", "g", "--expected-offset", "1")
