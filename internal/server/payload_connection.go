@@ -11,6 +11,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"io"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,8 +30,13 @@ type payloadEndpoint struct {
 	offers sync.Map
 }
 
-// offerPollInterval is the period at which frames check that an upload may still take them.
-const offerPollInterval = time.Second
+const (
+	// offerPollInterval is the period at which frames check that an upload may still take them.
+	offerPollInterval = time.Second
+	// frameIdleTimeout applies to an upload's first frame and within each frame, where the client has data, so that only the
+	// connection can stall. It is below the CLI's default timeout of 30 s, which leaves time for a retry with data messages.
+	frameIdleTimeout = 20 * time.Second
+)
 
 type payloadConnection struct {
 	*session
@@ -164,12 +170,22 @@ func (b *borrowedConnection) release() {
 func (b *borrowedConnection) readUpload(buffer []byte) (sizeBytes int, _ error) {
 	b.flow.MarkReceiving()
 	if !b.isReading {
-		if _, b.isReading = <-b.hasFrames; !b.isReading {
-			return 0, newPayloadConnectionError(io.ErrUnexpectedEOF)
+		select {
+		case _, b.isReading = <-b.hasFrames:
+			if !b.isReading {
+				return 0, newPayloadConnectionError(io.ErrUnexpectedEOF)
+			}
+		case <-time.After(frameIdleTimeout):
+			return 0, newPayloadConnectionError(os.ErrDeadlineExceeded)
 		}
 	}
 	// TLS yields 16 KiB at a time. Like a data message, a frame shows its progress only through the call's activity.
 	for {
+		var deadline time.Time
+		if b.reader.IsWithinFrame() {
+			deadline = time.Now().Add(frameIdleTimeout)
+		}
+		_ = b.SetReadDeadline(deadline) // It fails only on a closed connection, which the read reports.
 		readBytes, err := b.reader.Read(buffer[sizeBytes:])
 		if errors.Is(err, io.EOF) {
 			b.release()

@@ -368,3 +368,41 @@ func TestFramesWaitForAnUploadThatIsNotAdmitted(t *testing.T) {
 		require.InDelta(t, transferIdleTimeout, time.Since(startTime), float64(offerPollInterval), "a later upload cannot have sent them")
 	})
 }
+
+func TestUploadReadTimesOutUnlessItIsBetweenFrames(t *testing.T) {
+	t.Parallel()
+	var frame bytes.Buffer
+	require.NoError(t, rpc.WriteFrame(&frame, []byte("data")))
+	for _, sentBytes := range []int{0, frame.Len() - 1, frame.Len()} {
+		synctest.Test(t, func(t *testing.T) {
+			const closeDelay = 2 * frameIdleTimeout
+			conn, clientConn := net.Pipe()
+			c := &payloadConnection{session: &session{Conn: conn}, reader: rpc.FrameReader{Source: conn}, hasFrames: make(chan struct{})}
+			var tasks sync.WaitGroup
+			defer tasks.Wait()
+			tasks.Go(func() {
+				if sentBytes > 0 {
+					_, _ = clientConn.Write(frame.Bytes()[:sentBytes]) // The reads report a failure.
+				}
+				time.Sleep(closeDelay)
+				clientConn.Close()
+			})
+			tasks.Go(func() {
+				if _, err := c.reader.WaitForFrame(); err == nil {
+					c.hasFrames <- struct{}{}
+				}
+			})
+			borrowed, startTime := &borrowedConnection{payloadConnection: c, call: &grpcCall{activeCall: &activeCall{}}}, time.Now()
+			var err error
+			for err == nil {
+				_, err = borrowed.readUpload(make([]byte, frame.Len()))
+			}
+			require.Equal(t, api.Code_CODE_UNAVAILABLE, api.GetCode(err))
+			expectedDuration := frameIdleTimeout
+			if sentBytes == frame.Len() {
+				expectedDuration = closeDelay // The client's source may pause between frames.
+			}
+			require.Equal(t, expectedDuration, time.Since(startTime), "after %d bytes", sentBytes)
+		})
+	}
+}
