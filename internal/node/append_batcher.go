@@ -16,8 +16,9 @@ const (
 	appendLead = 2 * time.Millisecond
 	// minPacedAppendCount is the number of unanswered appends below which an append starts a batch of its own.
 	minPacedAppendCount = 12
-	// maxHeldBytes is the size of a batch that would gain nothing by growing.
+	// A batch of maxHeldBytes or of maxHeldCount appends would gain little by growing, so it does not wait for the tick.
 	maxHeldBytes = 128 << 10
+	maxHeldCount = 64
 	// minDeferringStoreCount is the number of stores, this one and its peers, from which a tick defers the next rounds.
 	minDeferringStoreCount = 6
 )
@@ -35,9 +36,9 @@ type appendBatcher struct {
 
 	mutex sync.Mutex
 	// held has the batch's tasks for each worker.
-	held      [][]task
-	heldBytes int
-	timer     *time.Timer
+	held                 [][]task
+	heldCount, heldBytes int
+	timer                *time.Timer
 }
 
 func newAppendBatcher(workers workerList, pool *workerPool, registry *registry) *appendBatcher {
@@ -53,7 +54,8 @@ func (b *appendBatcher) addAppend(request *replica.Append) {
 	b.mutex.Lock()
 	isFirst := b.heldBytes == 0
 	b.held[index], b.heldBytes = append(b.held[index], task{append: request}), b.heldBytes+len(request.Batch.Records)
-	isDue := !isPaced || b.heldBytes >= maxHeldBytes || isFirst && b.unansweredCount.Load() < minPacedAppendCount
+	b.heldCount++
+	isDue := !isPaced || b.heldBytes >= maxHeldBytes || b.heldCount >= maxHeldCount || isFirst && b.unansweredCount.Load() < minPacedAppendCount
 	if isFirst && !isDue {
 		b.timer.Reset(wakeup.GetTickDelay(appendPeriod, appendLead))
 	}
@@ -82,7 +84,7 @@ func (b *appendBatcher) postBatch() {
 			b.held[index] = slices.Delete(tasks, 0, len(tasks))
 		}
 	}
-	b.heldBytes = 0
+	b.heldCount, b.heldBytes = 0, 0
 	b.mutex.Unlock()
 	b.workers[0].refuseAppends(refused)
 }
