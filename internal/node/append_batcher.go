@@ -16,9 +16,8 @@ const (
 	appendLead = 2 * time.Millisecond
 	// minPacedAppendCount is the number of unanswered appends below which an append starts a batch of its own.
 	minPacedAppendCount = 12
-	// A batch of maxHeldBytes or of maxHeldCount appends would gain little by growing, so it does not wait for the tick.
+	// maxHeldBytes is the size of a batch that would gain nothing by growing.
 	maxHeldBytes = 128 << 10
-	maxHeldCount = 64
 	// minDeferringStoreCount is the number of stores, this one and its peers, from which a tick defers the next rounds.
 	minDeferringStoreCount = 6
 )
@@ -36,9 +35,9 @@ type appendBatcher struct {
 
 	mutex sync.Mutex
 	// held has the batch's tasks for each worker.
-	held                 [][]task
-	heldCount, heldBytes int
-	timer                *time.Timer
+	held      [][]task
+	heldBytes int
+	timer     *time.Timer
 }
 
 func newAppendBatcher(workers workerList, pool *workerPool, registry *registry) *appendBatcher {
@@ -54,8 +53,7 @@ func (b *appendBatcher) addAppend(request *replica.Append) {
 	b.mutex.Lock()
 	isFirst := b.heldBytes == 0
 	b.held[index], b.heldBytes = append(b.held[index], task{append: request}), b.heldBytes+len(request.Batch.Records)
-	b.heldCount++
-	isDue := !isPaced || b.heldBytes >= maxHeldBytes || b.heldCount >= maxHeldCount || isFirst && b.unansweredCount.Load() < minPacedAppendCount
+	isDue := !isPaced || b.heldBytes >= maxHeldBytes || isFirst && b.unansweredCount.Load() < minPacedAppendCount
 	if isFirst && !isDue {
 		b.timer.Reset(wakeup.GetTickDelay(appendPeriod, appendLead))
 	}
@@ -84,7 +82,7 @@ func (b *appendBatcher) postBatch() {
 			b.held[index] = slices.Delete(tasks, 0, len(tasks))
 		}
 	}
-	b.heldCount, b.heldBytes = 0, 0
+	b.heldBytes = 0
 	b.mutex.Unlock()
 	b.workers[0].refuseAppends(refused)
 }

@@ -22,7 +22,7 @@ type batcherFixture struct {
 
 func runBatcher(t *testing.T, test func(*testing.T, *batcherFixture)) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		f := &batcherFixture{testGroup: c.createGroup(), responses: make(chan *api.AppendResponse, 3*maxHeldCount)}
+		f := &batcherFixture{testGroup: c.createGroup(), responses: make(chan *api.AppendResponse, 100)}
 		f.leader = f.getLeader()
 		for !f.leader.batcher.pacer.AddWrites(100) {
 			time.Sleep(wakeup.GetTickDelay(appendPeriod, appendLead))
@@ -92,17 +92,6 @@ func TestLargeAppendEndsTheWaitForTheTick(t *testing.T) {
 	runBatcher(t, func(t *testing.T, f *batcherFixture) {
 		f.startBusyAppends(minPacedAppendCount + 1)
 		f.startAppends(1, maxHeldBytes)
-		require.Zero(t, f.getHeldBytes())
-		f.requireOrderedResponses()
-	})
-}
-
-func TestManyAppendsEndTheWaitForTheTick(t *testing.T) {
-	runBatcher(t, func(t *testing.T, f *batcherFixture) {
-		f.startBusyAppends(minPacedAppendCount + 1)
-		f.startAppends(maxHeldCount-2, 10)
-		require.NotZero(t, f.getHeldBytes())
-		f.startAppends(1, 10)
 		require.Zero(t, f.getHeldBytes())
 		f.requireOrderedResponses()
 	})
