@@ -22,7 +22,7 @@ type groupCache struct {
 	pinned map[*Group]struct{}
 }
 
-// pin keeps group until it is deleted.
+// pin keeps group until its Delete succeeds. A deletion by another client does not release it.
 func (c *groupCache) pin(group *Group) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
