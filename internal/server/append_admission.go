@@ -78,10 +78,13 @@ func (l *logService) getAppendQueue(request *api.AppendRequest) *appendQueue {
 	return &l.smallAppends
 }
 
-// selectCallDeadline returns the deadline by which to shed an append that is a call of its own. A small one has none: its refusal
-// would cost about as much as the append, and the limit on calls already bounds its queue.
-func (l *logService) selectCallDeadline(request *api.AppendRequest, deadline appendDeadline) appendDeadline {
-	if l.getAppendQueue(request) == &l.smallAppends {
+// minShedCallBytes is the size from which appends that are calls of their own can saturate a disk. Smaller
+// ones saturate the CPU, and a refusal takes over half of their CPU time (journal/design/overload.md).
+const minShedCallBytes = 4 << 10
+
+// selectCallDeadline returns the deadline by which to shed an append that is a call of its own, or none below minShedCallBytes.
+func selectCallDeadline(request *api.AppendRequest, deadline appendDeadline) appendDeadline {
+	if node.GetInlineBytes(request.Records) < minShedCallBytes {
 		return appendDeadline{}
 	}
 	return deadline

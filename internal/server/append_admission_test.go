@@ -19,12 +19,12 @@ import (
 )
 
 // offerAppends offers loadFactor times the capacity of a FIFO server with 250 answers per second, on
-// virtual time. It counts the results of the appends that arrive after warmUpTime. With isCall, each is a small call of its own.
-func offerAppends(t *testing.T, isAssumed, isCall bool, loadFactor int, timeout, warmUpTime, duration time.Duration) (timelyCount, refusedCount, lateCount int64) {
+// virtual time. It counts the results of the appends that arrive after warmUpTime. Each is a call of its own with callBytes of data, unless that is 0.
+func offerAppends(t *testing.T, isAssumed bool, callBytes, loadFactor int, timeout, warmUpTime, duration time.Duration) (timelyCount, refusedCount, lateCount int64) {
 	const serviceTime = 4 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		service := &logService{node: &node.Node{}, limits: &limits{appendBytes: semaphore.NewWeighted(64 << 20)}}
-		request, idleTime := newAppendRequest("g", 1), time.Now()
+		request, idleTime := newRecordAppend(make([]byte, callBytes)), time.Now()
 		var pending sync.WaitGroup
 		for start := time.Now(); time.Since(start) < duration; time.Sleep(serviceTime / time.Duration(loadFactor)) {
 			count := func(counter *int64, isMeasured bool) {
@@ -38,8 +38,8 @@ func offerAppends(t *testing.T, isAssumed, isCall bool, loadFactor int, timeout,
 			if isAssumed {
 				deadline = appendDeadline{time: time.Now().Add(assumedAppendTimeout), isAssumed: true}
 			}
-			if isCall {
-				deadline = service.selectCallDeadline(request, deadline)
+			if callBytes > 0 {
+				deadline = selectCallDeadline(request, deadline)
 			}
 			if service.isTooLate(request, deadline) {
 				count(&refusedCount, isMeasured)
@@ -66,16 +66,18 @@ func offerAppends(t *testing.T, isAssumed, isCall bool, loadFactor int, timeout,
 
 func TestNodeKeepsItsGoodputAtThreeTimesItsCapacity(t *testing.T) {
 	for _, isAssumed := range []bool{false, true} {
-		timelyCount, refusedCount, lateCount := offerAppends(t, isAssumed, false, 3, 2*time.Second, 8*time.Second, 28*time.Second)
-		require.Greater(t, timelyCount, int64(20*250*8/10), "isAssumed=%t", isAssumed)
-		require.Greater(t, refusedCount, 10*lateCount, "isAssumed=%t", isAssumed)
+		for _, callBytes := range []int{0, minShedCallBytes} {
+			timelyCount, refusedCount, lateCount := offerAppends(t, isAssumed, callBytes, 3, 2*time.Second, 8*time.Second, 28*time.Second)
+			require.Greater(t, timelyCount, int64(20*250*8/10), "isAssumed=%t, callBytes=%d", isAssumed, callBytes)
+			require.Greater(t, refusedCount, 10*lateCount, "isAssumed=%t, callBytes=%d", isAssumed, callBytes)
+		}
 	}
 }
 
 func TestSmallCallsKeepTheirGoodputAtThreeTimesTheCapacity(t *testing.T) {
 	for _, isAssumed := range []bool{false, true} {
 		var violation error
-		if timelyCount, _, _ := offerAppends(t, isAssumed, true, 3, 2*time.Second, 8*time.Second, 28*time.Second); timelyCount <= 20*250*8/10 {
+		if timelyCount, _, _ := offerAppends(t, isAssumed, minShedCallBytes-1, 3, 2*time.Second, 8*time.Second, 28*time.Second); timelyCount <= 20*250*8/10 {
 			violation = fmt.Errorf("%d calls with isAssumed=%t were answered in time, although the node can serve 5,000", timelyCount, isAssumed)
 		}
 		knownbug.ExpectFailure(t, "Under a lasting overload, uploads and small HTTP or gRPC `Append` calls can all time out", violation)
@@ -84,7 +86,7 @@ func TestSmallCallsKeepTheirGoodputAtThreeTimesTheCapacity(t *testing.T) {
 
 func TestNodeShedsNoBurstWithinItsDeadline(t *testing.T) {
 	for _, isAssumed := range []bool{false, true} {
-		_, refusedCount, lateCount := offerAppends(t, isAssumed, false, 3, 5*time.Second, 0, 2*time.Second)
+		_, refusedCount, lateCount := offerAppends(t, isAssumed, minShedCallBytes, 3, 5*time.Second, 0, 2*time.Second)
 		require.Zero(t, refusedCount+lateCount, "isAssumed=%t", isAssumed)
 	}
 }
@@ -132,12 +134,6 @@ func TestSlowDiskCausesNoRefusalOfTimelyAppends(t *testing.T) {
 		violation = fmt.Errorf("%d of 10,000 appends were refused and would have been answered in time", lostCount)
 	}
 	knownbug.ExpectFailure(t, "A disk or link that is so slow that some appends miss their timeout counts as an overload", violation)
-}
-
-func TestOnlyABulkCallIsShedByItsDeadline(t *testing.T) {
-	service, deadline := &logService{}, newAppendDeadline(time.Second)
-	require.Zero(t, service.selectCallDeadline(newAppendRequest("g", 1), deadline))
-	require.Equal(t, deadline, service.selectCallDeadline(newRecordAppend(make([]byte, 64<<10)), deadline))
 }
 
 func TestAppendStreamShedsOnlyAppendsWithATimeout(t *testing.T) {

@@ -45,7 +45,7 @@ func (l *logService) appendAndWait(ctx context.Context, request *api.AppendReque
 	if err != nil {
 		return nil, err
 	}
-	if deadline = l.selectCallDeadline(request, deadline); l.isTooLate(request, deadline) {
+	if deadline = selectCallDeadline(request, deadline); l.isTooLate(request, deadline) {
 		return nil, rpc.NewShedError(l.address)
 	}
 	if !isSideloaded(request) {
