@@ -106,7 +106,40 @@ three times that. Cells are the goodput as a percentage of that capacity, in thr
 - The first version copied and routed a request before it refused it. The check now comes first, and a refusal takes about a tenth of the node's time.
 - The streams of 4 KB records collapsed twice, with a latency just below the timeout. Probably one starved core could not read 100 MB/s, and the node does not see the wait in front of it.
 - An `OrderedAppender` gains no goodput, because its failure already drops its queue. Its timeouts fell from 20,000 to 26,000 a second to at most 8,000.
-- **Small calls are not shed.** By a profile, gRPC takes two thirds of such a call, so three times the capacity leaves nothing for the rest, and the driver's own process collapsed too.
+- **Small calls were then not shed.** By a profile, gRPC takes two thirds of such a call, so three times the capacity leaves nothing for the rest, and the driver's own process collapsed too.
   Shedding them only added a fault: when slow commits make some calls late, the estimator mistakes that for a queue. Bulk calls of 100 KB kept their goodput in one run on the shared machine.
 
 The driver is `internal/tools/loadbench`, in the commit "Add the driver that timed overload, keys and conditions".
+
+## A second trial, for 30 s
+
+Someone who had not written the shedding offered three times the rate of a closed loop to one node, with a timeout of 2 s, and then read every record back.
+No acknowledged record was missing or doubled, and none of over 20 million that had got `overloaded` was in a log. The data was on tmpfs. **No host was quiet:**
+the separate one withheld 182 to 345 vCPU-seconds from each run. A closed loop also understates the capacity.
+
+A call below 32 KiB need not be bound by the CPU. With delayed syncs, the disk bounds it. Cells are thousands of timely appends per second, in seconds 10 to 20 and 20 to 30 of each run:
+
+| Calls, delay of a sync, host | Closed loop | Not shed | Shed |
+|---|---|---|---|
+| gRPC, 16 KB, 50 ms, shared | 1.6 to 2.4 | 0.6, 0.1; 0.3, 1.4; 1.3, 0.0 | 2.5, 2.1; 2.3, 3.5; 3.2, 2.8 |
+| HTTP, 16 KB, 50 ms, separate | 1.5 to 2.2 | 0.5, 0.4; 2.9, 2.9; 1.3, 4.2 | 3.3, 4.2; 3.9, 2.0; 2.0, 4.6 |
+| gRPC, 4 KiB, 100 ms, shared | 4.6 to 5.1 | 0.0, 0.2; 0.1, 0.1 | 3.3, 2.8; 1.8, 1.6 |
+| gRPC, 64 KB, 5 ms, separate | 2.5 to 2.8 | | 3.5, 1.0; 3.1, 3.6 |
+
+**So calls are now shed from 4 KiB on.** The price is that those calls share the fault of a slow disk, which counts as an overload.
+
+Calls of 100 B are bound by the CPU. On a node with one core, in three runs, serving a gRPC call took 61 to 67 µs, and refusing it 37 to 40. Three times the capacity then needs
+1.8 cores for the refusals alone. Refusing in gRPC's `InTapHandle`, before the call has a goroutine, took 11 µs. That bounds the goodput at about 58%, knows neither the size nor the
+group, and needs a measure of the queue in front of the node. It was not built. In open-loop runs the driver's own gRPC client collapsed first, while the node was idle.
+
+Streams to a node with one core are bound by the CPU too:
+
+| Stream | Goodput in the same windows, as a percentage of the closed loop |
+|---|---|
+| 100 B, shared host | 74, 60; 62, 62; 86, 67 |
+| 100 B, separate host | 0, 0; 73, 0; 21, 51. In the first two runs many refusals had another code, probably because leaders had moved, which the driver does not follow. |
+| 4 KB, separate host | Below 1 in all three runs |
+
+One core cannot read 270 to 700 MB/s beside its other work. The queue then forms in the sender, whose requests leave with milliseconds left, and the node sees few late answers.
+
+The driver is in the commit "Add the driver that timed sustained overloads and read their records back". Its variants were environment switches that were not kept.
