@@ -87,6 +87,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [Admission of inline bytes and downloads](design/admission.md)
 - [One tick for small writes](design/append-tick.md)
 - [A flat replica, and fewer rounds per tick](design/flat-replica.md)
+- [What limits the small write](design/small-write-limits.md)
 - [Disk scheduler](design/disk-scheduler.md)
 - [One scheduler](design/one-scheduler.md)
 - [Time division of the disk](design/time-division.md)
