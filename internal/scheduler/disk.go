@@ -29,6 +29,11 @@ const (
 	initialCommitRate = 300 << 20
 	// The baseline rises by at most the elapsed time divided by baselineRiseDivisor.
 	baselineRiseDivisor = 256
+	// A small write is late above lateLatencyShare of the target, which leaves a margin because a busy client spends its whole part
+	// waiting for the append tick. An interval whose p99 exceeds stalledTailShare would be late without ticks too.
+	lateLatencyShare, stalledTailShare = 0.95, 2
+	// An interval adds at most maxIntervalDebt to Disk.lateDebt. The low-latency mode starts above lowLatencyDebt.
+	maxIntervalDebt, lowLatencyDebt, maxLateDebt = 8, 16, 48
 )
 
 // Disk is the Queue of a disk, whose time it divides between commits and bulk I/O.
@@ -38,6 +43,9 @@ const (
 // ticks. Those are multiples of the period on the wall clock, so nodes that share a disk commit together.
 // A commit then waits only for the drain: the end of the requests that were in flight at its start.
 // A request that would still run after the tick waits for that commit, which keeps the drain short on a slow device too.
+//
+// Ticks add a period to the p99. While over allowedLateShare of the recent small writes were late, the low-latency mode therefore drops the
+// ticks, halves the bound and spaces oversized commits further. It ends only at multiples of startPeriod, so nodes resume their ticks together.
 //
 // Slow commits lower the bound to one request at most, and long pauses take only a small share of the time.
 // So a busy host cannot starve bulk I/O. Only a throughput quota needs more, which is the job of the rateLimiter.
@@ -73,7 +81,10 @@ type Disk struct {
 	otherDelay     time.Duration
 	otherDelayTime time.Time
 	writeCursor    histogram
-	limiter        rateLimiter
+	// lateDebt is the number of intervals without late writes that restore allowedLateShare.
+	lateDebt          float64
+	lowLatencyEndTime time.Time
+	limiter           rateLimiter
 }
 
 // NewDisk returns the resource "disk".
@@ -172,20 +183,32 @@ func (d *Disk) isSaturatedLocked(now time.Time) bool {
 	return now.Sub(d.saturationTime) <= saturationTimeout
 }
 
+// isLowLatencyLocked is false without time for ticks, because late writes then have another cause than bulk I/O.
+func (d *Disk) isLowLatencyLocked(now time.Time) bool {
+	return now.Before(d.lowLatencyEndTime) && d.hasTimeForTicksLocked()
+}
+
+// hasTimeForTicksLocked reports whether the syncs and the round trips leave enough of the target for a tick.
+func (d *Disk) hasTimeForTicksLocked() bool {
+	return !d.hasSlowSyncsLocked() && d.getAllowedWaitLocked() >= d.Scheduler.getShare(minTickWaitShare)
+}
+
 // getBoundLocked returns the limit of runningBytes. Nodes that share a disk see the same delay, and so get equal bounds.
 func (d *Disk) getBoundLocked(now time.Time) int64 {
 	if !d.Scheduler.hasSmallWrites(now) {
 		return defaultBoundBytes
 	}
-	stepCount := math.Round(float64(d.Scheduler.getShare(boundShare)) / float64(d.saturatedDelay+1))
-	return int64(min(max(stepCount, 1), maxBoundStepCount)) * boundStepBytes
+	stepCount := float64(d.Scheduler.getShare(boundShare)) / float64(d.saturatedDelay+1)
+	if d.isLowLatencyLocked(now) {
+		stepCount /= 2
+	}
+	return int64(min(max(math.Round(stepCount), 1), maxBoundStepCount)) * boundStepBytes
 }
 
 // computeTickLocked returns the next tick, or zero if commits need none. One that has just missed its tick starts at
 // once, unless slow commits are the rule. Otherwise it waits, and thus commits together with the other nodes again.
 func (d *Disk) computeTickLocked(now time.Time) time.Time {
-	if !d.Scheduler.hasSmallWrites(now) || d.hasSlowSyncsLocked() || !d.isSaturatedLocked(now) ||
-		d.getAllowedWaitLocked() < d.Scheduler.getShare(minTickWaitShare) {
+	if !d.Scheduler.hasSmallWrites(now) || !d.isSaturatedLocked(now) || !d.hasTimeForTicksLocked() || d.isLowLatencyLocked(now) {
 		return time.Time{}
 	}
 	if missedTime := d.commitStartTime.Truncate(d.period).Add(d.period); d.hadLongDrainLocked() ||
@@ -205,9 +228,21 @@ func (d *Disk) recordCommitLocked(now time.Time) {
 		// The fastest writes have arrived just before a commit.
 		writes := d.Scheduler.writes.all.readSince(&d.writeCursor)
 		d.otherDelay, d.otherDelayTime = d.otherDelay+(max(writes.getQuantile(0.05)-d.meanCommit, 0)-d.otherDelay)/8, now
+		d.recordLateWritesLocked(now, &writes)
 	}
 	d.pauseCredit = max(d.pauseCredit-max(duration-drain-d.getBasePause(), 0), 0)
 	d.limiter.lateTime += max(now.Sub(d.arrivalTime)-d.getAllowedWaitLocked(), 0)
+}
+
+// recordLateWritesLocked takes an interval's small writes. It sums their late share, because a few commits cause the p99, and most intervals have none of those.
+func (d *Disk) recordLateWritesLocked(now time.Time, writes *histogram) {
+	debt := min(writes.getShareAbove(d.Scheduler.getShare(lateLatencyShare))/allowedLateShare-1, maxIntervalDebt)
+	if writes.getP99() > d.Scheduler.getShare(stalledTailShare) {
+		debt = -maxLateDebt // If stalls are frequent, as on an overloaded host, less bulk I/O gains nothing.
+	}
+	if d.lateDebt = min(max(d.lateDebt+debt, 0), maxLateDebt); d.lateDebt > lowLatencyDebt {
+		d.lowLatencyEndTime = now.Add(wakeup.GetDelay(0, startPeriod))
+	}
 }
 
 // getPauseLocked returns for how long commits keep request from starting. The result may be negative.
@@ -278,6 +313,10 @@ func (d *Disk) recordReleaseLocked(now time.Time, p *Permit) {
 		d.commitRate += (costBytes/max(duration-d.baseline, duration/2, 1).Seconds() - d.commitRate) / 8
 		bulkTime := time.Duration(costBytes / d.commitRate * float64(time.Second))
 		// An entry is never split. After one that took too long, commits carry only small writes for a while.
-		d.bulkCommitTime = now.Add(min(3*(bulkTime-d.getCommitTimeLocked()), bulkTime))
+		gap := min(3*(bulkTime-d.getCommitTimeLocked()), bulkTime)
+		if d.isLowLatencyLocked(now) {
+			gap *= 2
+		}
+		d.bulkCommitTime = now.Add(gap)
 	}
 }

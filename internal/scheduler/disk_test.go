@@ -203,3 +203,56 @@ func TestQuorumRequestsLeaveNoDebt(t *testing.T) {
 func TestHighTargetKeepsThePeriodShort(t *testing.T) {
 	require.Equal(t, maxPeriod, New(time.Second).NewDisk().period)
 }
+
+// runIntervals keeps the disk saturated, and reports whether commits still wait for ticks. In each control interval, slowCount of 100 writes have latency.
+func runIntervals(disk *Disk, intervalCount, slowCount int, latency time.Duration) (hasTicks bool) {
+	for range intervalCount {
+		time.Sleep(controlInterval)
+		running, waiting := disk.Submit(Request{CostBytes: 16 * mebibyte}), disk.Submit(chunkRequest)
+		disk.Scheduler.RecordActivity(time.Now())
+		for index := range 100 {
+			startTime := time.Now()
+			if index < slowCount {
+				startTime = startTime.Add(-latency)
+			}
+			disk.Scheduler.writes.record(startTime, time.Now())
+		}
+		hasTicks = measureTickWait(disk) > 0
+		waiting.Release()
+		running.Release()
+	}
+	return hasTicks
+}
+
+func TestLateWritesSuspendTheTicksUntilTheirShareIsAllowedAgain(t *testing.T) {
+	runWithDisk(t, func(t *testing.T, disk *Disk) {
+		require.True(t, runIntervals(disk, 2, 50, 26*ms))
+		boundBytes := disk.GetStats().LimitBytes
+		require.False(t, runIntervals(disk, 1, 50, 26*ms))
+		require.Less(t, disk.GetStats().LimitBytes, boundBytes)
+		require.False(t, runIntervals(disk, 600, 50, 26*ms))
+		require.False(t, runIntervals(disk, 30, 0, 0))
+		require.True(t, runIntervals(disk, 22, 0, 0), "a minute of late writes counts no more than a second")
+	})
+}
+
+func TestTicksDependOnTheShareOfLateWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		slowCount        int
+		latency          time.Duration
+		expectedHasTicks bool
+	}{
+		"0.6% late":        {3, 26 * ms, true},
+		"1.4% late":        {7, 26 * ms, false},
+		"slow, but timely": {50, 17 * ms, true},
+		"stalls":           {50, 100 * ms, true},
+	} {
+		runWithDisk(t, func(t *testing.T, disk *Disk) {
+			for range 10 {
+				runIntervals(disk, 4, 0, 0)
+				runIntervals(disk, 1, test.slowCount, test.latency)
+			}
+			require.Equal(t, test.expectedHasTicks, measureTickWait(disk) > 0, name)
+		})
+	}
+}
