@@ -92,6 +92,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [One scheduler](design/one-scheduler.md)
 - [Time division of the disk](design/time-division.md)
 - [The full load's tail](design/full-load-tail.md)
+- [Trading goodput for latency on the disk](design/low-latency-mode.md)
 - [One memory budget](design/memory-budget.md)
 - [Shedding load in the client and in the node](design/overload.md)
 - [Fewer wake-ups and envelopes per small write](design/worker-pool.md)
