@@ -120,6 +120,9 @@ With one group and 16 imports in flight on a quiet VM, a leader takes 1.69, 1.82
 The node copies no byte itself. Small socket buffers, to keep their pages in the cache, cost more: 1.95, 2.01, 2.02. Only passing pages to the socket could remove the leader's first 26%. That needs an acknowledgement for each chunk,
 gains nothing with TLS, and gave no measurable gain [before](payload-connections.md#options).
 
+A later count on a loaded machine agrees. For each MiB, the leader made 10 reads, 7 writes and 8 to 12 voluntary context switches. System calls had 68% of its samples: 36% to send, of which 11 copied,
+7 allocated pages and 11 ran the receiving side of the loopback interface, and 13% to receive. Sending a chunk's header with its data could save up to 4%. It was not built, because the connection's wrappers pass no vectored write.
+
 ## A round trip of 80 ms
 
 On a path of at least 16 ms, the client sends `commit` behind the last byte if the file's turn has come (84b25118). One import on emulated links of 2 Gbit/s sends 33, 33, 31 instead of 30, 29, 29 MiB/s;
@@ -127,6 +130,30 @@ the peers' minimum round trip was in the same binary. A connection that breaks d
 
 **The target of 40 is missed.** Seven round trips remain, and with 0.32 s for two copies on the leader's link they allow 41 MiB/s only if every connection is at its full rate from the first byte. An early `ready` would save another
 without breaking its promise, if followers reported their free space with `ACCEPT`. That helps only a series of single imports, which one import of all the files beats, so it was not built.
+
+### A trace of one import
+
+The client timed each step of 15 imports with a mean of 37 MiB, twice, on a machine with a load average near 80. That machine gave 26 and 26 MiB/s, and 22 and 28 with commit 27f157f8,
+which has 31 to 33 on a quiet one. So the round trips below are exact, and the transfer is slower than on a quiet machine.
+
+| Step | ms | Round trips |
+|---|---|---|
+| The last job report of the previous `Import` call | 83 | 1 |
+| The check, with its linearizable read | 180 | 2 |
+| Until `ready` | 169 | 2 |
+| From the first byte until `staged` | 866, 882 | 2, and the transfer |
+| Until the result | 84 | 1 |
+
+That is eight round trips; the count above omits the report. The target leaves 0.24 s for the transfer, and the leader's link needs 0.32 s for two copies. So **no transfer rate reaches 40 MiB/s** with this protocol.
+The transfer is also below the link's rate: `ss` showed 5.5 to 5.9 MiB in flight on each connection, about 70 MiB/s, with its send buffer at twice `wmem_max`.
+
+| Variant, two runs on that machine | MiB/s |
+|---|---|
+| Unchanged | 26, 26 |
+| `ready` before the followers' answers | 29, 30 |
+| That, without the job report | 32, 30 |
+
+Neither was kept. Each gives up a promise, and both together save a seventh of the time, where the target needs a fifth on a quiet machine.
 
 ## An urgent job beside a backfill
 

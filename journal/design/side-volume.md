@@ -57,6 +57,10 @@ An exact image that is started with the original's side directory remains a limi
 The four crash enumerations of `logstore` run on both layouts. With a side volume they check about 6,800 images at 4,900 crash points, which adds 40 CPU-seconds to 175.
 They found no fault, which was likely: the fault layer has always lost each directory's changes independently. In one run of 77 tests of `node` about full disks and crashes with a side directory,
 the only failures were paths in test helpers. Seventeen of them now run on both layouts.
+The fault layer has one space limit for both volumes, so only two tests on tmpfs fill one volume alone.
+
+`chaos` with all faults and its side directories on tmpfs had no violation: 370 s on 5 nodes with 75 crashes, and, after the changes above, 165 s on 3 nodes with 34.
+On a real process, SIGTERM ended a move of 20 files of 60 MiB after 0.35 s and 8 files.
 
 ## Not measured
 
