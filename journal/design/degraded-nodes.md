@@ -267,3 +267,21 @@ Four sets of phases for 10 s each, one run: before, 1 of 3 and 2 of 5 nodes were
   One voter may be at fault itself. The node's upload handler could not count them, because a client's broken stream has the same error code.
 - **A stalled reader of the log** blocked every goroutine that logs. An asynchronous log would lose the last lines of a crash, and the audit line must precede its request.
   So a line is still awaited, but only for 0.5 s, and not at all while another is overdue. An audited request is refused after 4 s.
+
+## Disks that become slow together
+
+With syncs of 480 to 750 ms on all three nodes, up to 12% of HTTP writes failed, in this release and in a8ff57eb alike. The hand-overs for payloads and logs had no part in it.
+Every run with a failure had a `slow-disk` mark, whose reference was 0 to 3 ms. A commit yields at most four samples, so the fastest of the slow disks filled its series first, and handed over to the slower ones.
+A node's reported median is now at least its latest sample. That mark occurred in 3 of 8 runs before, and in 0 of 7 after.
+
+With syncs of 750 ms, a commit can still exceed the stall threshold of 2 s. Those nodes handed over in 3 of 6 runs, which failed 2 to 13% of the writes, because an election then outlasts an HTTP request's 8 s.
+
+Trials of the other mechanisms on real processes:
+
+| Fault | Result |
+|---|---|
+| Nobody reads a node's log | 96 truncations succeeded, the slowest in 1.7 s. The node handed over, and SIGTERM stopped it. |
+| A proxy discards a leader's large writes | Its uploads succeeded at a new leader after 21 s. If the proxy also discards a chunk's header, which is a packet of its own, the first evidence takes 30 s, and the CLI has timed out by then. |
+| All nodes stopped for 70 of 100 ms, or 75 of 93 | No mark in 3 runs; a8ff57eb marked a node in each. |
+| All nodes stopped for 140 of 163 ms | One mark, for spikes, which an observer's own pauses do not excuse. No write failed. |
+| One node stopped for 140 of 163 ms; for 75 of 93 | Marked. Not marked on a busy host, where a8ff57eb marked it for 28 ms. |

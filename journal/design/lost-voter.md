@@ -62,3 +62,10 @@ later records that it never stored, while B, which C's handshake had exposed, re
 
 `simulation/scenario_lost_voter_test.go` has a scenario for each condition, and a random one that restores, reboots, declares and restarts. Each condition has a mutant.
 `cmd/sidelog/lost_node_test.go` runs the command on real processes.
+
+## Nodes that keep waiting
+
+The command said nothing if a rebooted voter's group had no remaining majority, or within 3 s of a node's start. It asked before the declaration, and only for evidence of lost writes.
+Each node now answers the declaration with the waits that remain, once they can be overdue.
+
+The first version then exited with 1 (101717a2). Scripts of the release continue with `recover group` in exactly that case, so the exit code says only that the mark is stored, and the output names the nodes.
