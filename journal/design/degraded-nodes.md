@@ -275,6 +275,7 @@ Every run with a failure had a `slow-disk` mark, whose reference was 0 to 3 ms. 
 A node's reported median is now at least its latest sample. That mark occurred in 3 of 8 runs before, and in 0 of 7 after.
 
 With syncs of 750 ms, a commit can still exceed the stall threshold of 2 s. Those nodes handed over in 3 of 6 runs, which failed 2 to 13% of the writes, because an election then outlasts an HTTP request's 8 s.
+One more run had a `slow-uploads` mark. So the change removes a wrong mark, but these runs show no lower share of failures.
 
 Trials of the other mechanisms on real processes:
 

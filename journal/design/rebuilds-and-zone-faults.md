@@ -75,3 +75,25 @@ A temporary build logged every envelope, campaign, piece, fetch and client failu
 The last write then succeeded after 1.1 s instead of 2.1 s, in one run each on a busy host.
 
 The question for separate machines: do hot groups still resume seconds later there, and what delays the writes of a planned reboot and of a killed zone beside a slow survivor?
+
+On 9 machines with 8 cores, under the full load, the elections then ended 0.5 to 1.2 s after the start. **Every later group waited for a missed payload**, so the first "wrong guess" above was right after all.
+
+- The restarted node counted the dead one as live for 1.4 s, so its fetches were not urgent until then. They now are while another voter has no session. No run separates that gain from the next point.
+- Copysets give most of a dead node's groups the same rebooted voter. It lacked 270 to 980 MiB, because a group without a quorum cannot commit the truncation that would have spared the fetch.
+  Its scheduler's counters showed urgent fetches at 200 to 370 MiB/s and imports at 30 to 50, on links that carry 215 to 446. So the link is the limit: about 0.6 s plus the missed bytes at its rate.
+- Not tried: entries without their payloads, which would break I4, and smaller groups first, which does not help the last one.
+
+| Imports | Commit | Last write that had waited, after each of three zones' starts, s |
+|---|---|---|
+| 100 MiB/s | 3299f106 | 2.4, 2.1, 2.8 |
+| 100 MiB/s | 70cbe984 | 1.7, 1.2, 1.6 |
+| Unpaced, traced | 51058171 | 2.5, 3.3, 2.7 |
+| Unpaced, traced, two runs | c9f60719 | Over 4.8 three times; 3.9 to over 5, with 10,593 failed writes |
+| Unpaced | 70cbe984 | 2.3, 1.3; 3.4 without a reservation |
+
+The unpaced rows differ by their backlogs, which depend on the placement of each run.
+
+**Planned reboots** had longest waits of 184, 206 and 245 ms on hosts that took at most 1.4 cores, and 240 to 905 ms when one lost 4.2. The load alone then reached 350 ms.
+
+**A killed zone** took 0.65 to 0.73 s. Beside a survivor that was stopped for 90 of 127 ms, it took 0.77 to 0.96 s. Beside one that lost 3.8 cores, a few groups waited up to 2.7 s in one of three kills, which had no trace.
+The wait of 8 s did not recur. A survivor that uploads have omitted must fetch their payloads first, as above, but no trace has shown that.
