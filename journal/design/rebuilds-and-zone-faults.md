@@ -97,3 +97,6 @@ The unpaced rows differ by their backlogs, which depend on the placement of each
 
 **A killed zone** took 0.65 to 0.73 s. Beside a survivor that was stopped for 90 of 127 ms, it took 0.77 to 0.96 s. Beside one that lost 3.8 cores, a few groups waited up to 2.7 s in one of three kills, which had no trace.
 The wait of 8 s did not recur. A survivor that uploads have omitted must fetch their payloads first, as above, but no trace has shown that.
+
+**A replaced disk** received its 4 GiB at 167 MiB/s beside unpaced imports, and 6 GiB at 147 MiB/s beside 100 MiB/s, where plain TCP gave it 407. Copysets left it two sources, and in the second run
+the hosts took 2.7 cores of each. Less the load's own reads, the nodes read 1.3 and 1.0 bytes per byte.
