@@ -56,15 +56,19 @@ overwrites its log, and the nodes' logs take new blocks. The append tick stays, 
 ## Linking consumers
 
 The consumer removes its link before the truncation, so the node's unlink frees the file. An exported file is read-only, which ruled out freeing it in steps: three nodes
-each discarded up to 64 MiB at once, at any import rate. A write lease proves that no process has the file open or mapped (9f2f655f).
+each discarded up to 64 MiB at once, at any import rate. 9f2f655f took a write lease as proof that no process has the file, and was reverted.
 
 | Exported file without a consumer | Unpaced, 10 s | Other runs |
 |---|---|---|
-| Unlinked whole | 509@26.4 | |
-| Freed in steps: chosen | 395@23.3 | 24 s on another VM: 453@20.5. At 200 MiB/s: p99 21.6 and 19.1. |
+| Unlinked whole: chosen | 509@26.4 | |
+| Freed in steps | 395@23.3 | 24 s on another VM: 453@20.5. At 200 MiB/s: p99 21.6 and 19.1. |
 | Recycled | 764@20.5 | |
 
-Recycling is not safe. A crash can undo the consumer's unsynced unlink after a direct write has put another group's bytes into the file, whereas a journal orders a truncation after that unlink.
+Freeing in steps is not safe. The lease does see descriptors and mappings, also of another user and through a bind mount of the directory or an overlay. It does not see a reference that is
+not open yet. Where `open` raced with the removal of the link, the descriptor's file was shortened in 6 of 13,498 rounds, and a bind mount of the file itself, as a container gets it,
+lost its bytes without any race. A delay after the removal would only make the first case rarer. `disk.TestExportedFileIsNotShortenedAfterTheRemovalOfItsLink` fails with the lease.
+
+Recycling is not safe either. A crash can undo the consumer's unsynced unlink after a direct write has put another group's bytes into the file, whereas a journal orders a truncation after that unlink.
 A database that keeps its files beyond the truncation gains from neither.
 
 ## A real quota

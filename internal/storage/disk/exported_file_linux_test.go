@@ -10,40 +10,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func TestExportedFileIsShortenedOnlyWithoutAConsumer(t *testing.T) {
+// Like O_PATH, a bind mount of the file and an open(2) in progress hold the inode without a name, and conflict with no lease.
+func TestExportedFileIsNotShortenedAfterTheRemovalOfItsLink(t *testing.T) {
 	const sizeBytes = 2 * BlockBytes
 	directory := t.TempDir()
 	path, linkPath := filepath.Join(directory, "side"), filepath.Join(directory, "link")
 	require.NoError(t, os.WriteFile(path, make([]byte, sizeBytes), 0o400))
-	requireUnchanged := func(reason string) {
-		require.Error(t, TruncateUnshared(vfs.Default, path, BlockBytes), reason)
-		info, err := os.Stat(path)
-		require.NoError(t, err)
-		require.EqualValues(t, sizeBytes, info.Size(), reason)
-		require.EqualValues(t, 0o400, info.Mode(), reason)
-	}
-
 	require.NoError(t, os.Link(path, linkPath))
-	requireUnchanged("with a second name")
-	file, err := os.Open(linkPath)
+	file, err := os.OpenFile(linkPath, unix.O_PATH, 0)
 	require.NoError(t, err)
+	defer file.Close()
 	require.NoError(t, os.Remove(linkPath))
-	requireUnchanged("with an open descriptor")
-	mapping, err := unix.Mmap(int(file.Fd()), 0, sizeBytes, unix.PROT_READ, unix.MAP_SHARED)
-	require.NoError(t, err)
-	require.NoError(t, file.Close())
-	requireUnchanged("with a mapping")
-	require.NoError(t, unix.Munmap(mapping))
 
-	var fileSystem unix.Statfs_t
-	require.NoError(t, unix.Statfs(directory, &fileSystem))
-	switch uint32(fileSystem.Type) {
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC:
-		require.NoError(t, TruncateUnshared(vfs.Default, path, BlockBytes))
-		actualBytes, err := GetUnsharedSize(vfs.Default, path)
-		require.NoError(t, err)
-		require.EqualValues(t, BlockBytes, actualBytes)
-	default:
-		requireUnchanged("on a file system whose leases prove nothing")
-	}
+	require.Error(t, TruncateUnshared(vfs.Default, path, BlockBytes))
+	info, err := file.Stat()
+	require.NoError(t, err)
+	require.EqualValues(t, sizeBytes, info.Size())
 }

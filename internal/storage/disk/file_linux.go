@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -44,30 +43,6 @@ func callFallocate(file vfs.File, fromBytes, sizeBytes int64) error {
 
 func callFtruncate(file vfs.File, sizeBytes int64) error {
 	return runSystemCall("ftruncate", file, func(descriptor int) error { return unix.Ftruncate(descriptor, sizeBytes) })
-}
-
-// reclaimExportedFile makes a read-only file writable if path is its only name, and no process has it open or mapped.
-// The kernel grants a write lease only then. Other machines can open the files of other than these file systems without its knowledge.
-func reclaimExportedFile(fs vfs.FS, path string) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return
-	}
-	defer file.Close() // This ends the lease.
-	// After an error the file stays read-only, and is unlinked whole.
-	_ = runSystemCall("fcntl", file, func(descriptor int) error {
-		var status unix.Stat_t
-		var fileSystem unix.Statfs_t
-		localTypes := []uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC}
-		if err := errors.Join(unix.Fstat(descriptor, &status), unix.Fstatfs(descriptor, &fileSystem)); err != nil ||
-			status.Nlink != 1 || status.Mode&0o200 != 0 || !slices.Contains(localTypes, uint32(fileSystem.Type)) {
-			return err
-		}
-		if _, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_WRLCK); err != nil {
-			return err
-		}
-		return unix.Fchmod(descriptor, status.Mode&0o777|0o200)
-	})
 }
 
 // WriteBack sends dirty pages to the device and waits. It gives no durability,

@@ -20,8 +20,6 @@ func callFtruncate(vfs.File, int64) error        { return errors.ErrUnsupported 
 // WriteBack does nothing.
 func WriteBack(vfs.File, int64, int64) error { return nil }
 
-func reclaimExportedFile(vfs.FS, string) {}
-
 func startWriteBack(vfs.File, int64, int64) {}
 
 // ReadCached always fails, so the caller makes an ordinary read.

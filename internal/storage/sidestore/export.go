@@ -13,8 +13,8 @@ import (
 
 // Export creates name in directory as a hard link to the payload's file. It replaces no file, and does not sync directory.
 //
-// The file becomes read-only, so disk.GetUnsharedSize fails for it from then on: it is not recycled, nor shortened
-// under a consumer that has opened and removed its link. The pin prevents both until then (I2).
+// The file becomes read-only, so disk.GetUnsharedSize fails for it from then on: it is not recycled or shortened
+// even under a consumer that has opened and removed its link. The pin prevents both until then (I2).
 func (p *Payload) Export(ctx context.Context, directory *os.File, name string) error {
 	s := p.store
 	var sharingErr, linkErr error

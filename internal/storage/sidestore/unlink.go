@@ -81,18 +81,18 @@ func (s *Store) drainUnlinkQueue() error {
 	return nil
 }
 
-// shrinkLocked frees up to unlinkBatchBytes of a larger file, and reports whether it did. Freeing a whole file can occupy
-// the device for 0.2 ms per MiB. An aligned size zeroes no cached page, which a former consumer's sendfile may still reference.
+// shrinkLocked frees the last unlinkBatchBytes of a larger file, and reports
+// whether it did. Freeing a whole file can occupy the device for 0.2 ms per MiB.
 func (s *Store) shrinkLocked(file *orphan) bool {
-	remainingBytes := (file.chargedBytes - 1) / unlinkBatchBytes * unlinkBatchBytes
+	remainingBytes := file.chargedBytes - unlinkBatchBytes
 	if remainingBytes <= 0 || file.busy || s.orphans[file.name] != file {
 		return false
 	}
 	if s.runIOLocked(&file.busy, func() error { return disk.TruncateUnshared(s.fs, s.getPath(file.name), remainingBytes) }) != nil {
 		return false // The unlink frees the rest.
 	}
-	s.space.AddSideBytes(remainingBytes - file.chargedBytes)
 	file.chargedBytes = remainingBytes
+	s.space.AddSideBytes(-unlinkBatchBytes)
 	return true
 }
 
