@@ -74,6 +74,9 @@ A temporary build logged every envelope, campaign, piece, fetch and client failu
 
 The last write then succeeded after 1.1 s instead of 2.1 s, in one run each on a busy host.
 
+At first a report also ended the delay of a survivor that had voted. Queries continue during an election, so each one restarted it and discarded the votes that slow disks were storing.
+In the simulation with 5 voters and commits of 6 s on the rebooted ones, three seeds needed 6, 12 and 24 s, against 6 s each before. A survivor that has voted since its last leader now keeps its delay: 6 s each.
+
 The question for separate machines: do hot groups still resume seconds later there, and what delays the writes of a planned reboot and of a killed zone beside a slow survivor?
 
 On 9 machines with 8 cores, under the full load, the elections then ended 0.5 to 1.2 s after the start. **Every later group waited for a missed payload**, so the first "wrong guess" above was right after all.

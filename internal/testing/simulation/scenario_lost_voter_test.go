@@ -70,6 +70,22 @@ func TestSurvivorCampaignsRightAfterItsReportToARebootedVoter(t *testing.T) {
 	})
 }
 
+// The rebooted voter repeats its queries until it has a leader, also while it stores its vote.
+func TestQueriesOfARebootedVoterDoNotRestartARunningElection(t *testing.T) {
+	runScenario(t, 3, 3, func(t *testing.T, s *scenario) {
+		s.node3.cutPower()
+		s.commitAppend(s.node1)
+		s.node1.cutPower()
+		s.rebootNodes(s.node3)
+		s.requireNoLeader()
+		s.node3.minCommitDelay = 2 * time.Second
+		declareLost(s.node1, s.node3)
+		voteRequestCount := s.countDuring(raftgroup.KindVote.String(), func() { s.waitForLeader(time.Minute, s.node2) })
+		require.Equal(t, 2, voteRequestCount, "one campaign asks each other voter once")
+		s.node3.minCommitDelay = 0
+	})
+}
+
 // I7: node2 is the only voter that still has the record.
 func TestOldImageWaitsForEveryVoterThatIsNotLost(t *testing.T) {
 	runScenario(t, 5, 5, func(t *testing.T, s *scenario) {
