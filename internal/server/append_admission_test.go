@@ -136,6 +136,13 @@ func TestSlowDiskCausesNoRefusalOfTimelyAppends(t *testing.T) {
 	knownbug.ExpectFailure(t, "A disk or link that is so slow that some appends miss their timeout counts as an overload", violation)
 }
 
+func TestOnlyACallOfAtLeast4KiBIsShedByItsDeadline(t *testing.T) {
+	deadline := newAppendDeadline(time.Second)
+	for sizeBytes, expected := range map[int]appendDeadline{1: {}, 4<<10 - 1: {}, 4 << 10: deadline, 64 << 10: deadline} {
+		require.Equal(t, expected, selectCallDeadline(newRecordAppend(make([]byte, sizeBytes)), deadline), "sizeBytes=%d", sizeBytes)
+	}
+}
+
 func TestAppendStreamShedsOnlyAppendsWithATimeout(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, Config{})

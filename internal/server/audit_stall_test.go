@@ -2,7 +2,9 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/milvale/sidelog/api"
+	"github.com/milvale/sidelog/internal/security"
 	"github.com/milvale/sidelog/internal/testing/slow"
 )
 
@@ -37,6 +40,23 @@ func TestLeaderWithAStalledLogRefusesATruncationAndHandsOver(t *testing.T) {
 		require.Zero(check, node.LeaderCount)
 	})
 	require.EqualValues(t, 0, c.send("GET", leader, "/v1/groups/g", nil).requireJSON(http.StatusOK)["first_offset"])
+}
+
+// API-3, on virtual time: both audit lines of a refused request together stay below requestTimeout.
+func TestTruncationIsAnsweredInTimeBesideAStalledLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resumed := make(chan struct{})
+		defer close(resumed)
+		write := logWriter(func(line []byte) (int, error) { <-resumed; return len(line), nil })
+		s := &server{log: logGuard{unlockedHandler{slog.DiscardHandler, write}, &logBacklog{}}}
+		connection, _ := net.Pipe()
+		ctx := context.WithValue(t.Context(), sessionKey{}, &session{Conn: connection, identity: security.NewUnrestrictedIdentity()})
+		request, startTime := &api.CommandRequest{Group: "g", Command: &api.CommandRequest_Truncate{Truncate: &api.Truncate{}}}, time.Now()
+		_, err := s.auditStart(ctx, api.Log_Execute_FullMethodName, request)
+		require.ErrorContains(t, err, "cannot write the audit line")
+		s.auditRequest(ctx, api.Log_Execute_FullMethodName, request, err)
+		require.Less(t, time.Since(startTime), requestTimeout)
+	})
 }
 
 func TestStalledLogDelaysOneLineAndCountsTheDroppedOnes(t *testing.T) {

@@ -15,4 +15,4 @@ while appends worked and `status` said `HEALTHY`. Release 9e0eb49 does the same.
 | Refuse the request after a timeout | The node keeps leading, so a client that routes by itself returns to it. The line with the result blocks too. |
 | Degrade the node | The degradation monitor and the Raft workers write to the same log, so all other lines would first need a queue. |
 
-**Test.** `server.TestTruncationIsAnsweredBesideAStalledLog`, expected to fail.
+**Test.** `server.TestTruncationIsAnsweredBesideAStalledLog`, expected to fail. Since the fix, `TestTruncationIsAnsweredInTimeBesideAStalledLog` checks its deadline on virtual time.
