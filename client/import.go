@@ -188,7 +188,8 @@ type ImportConflict struct {
 	AcceptsAssumeNew bool
 	// AcceptsCorrection is set if IsCorrection would save the file.
 	AcceptsCorrection bool
-	// IsByName is set if the file is ambiguous by its name or path, and not by its bytes. It may be a new version of a saved file.
+	// IsByName is set if the file is ambiguous by its name or path, or by the bytes of a version that its job has superseded.
+	// It may be a new version of a saved file.
 	IsByName bool
 	// CorrectsOffset is that file's offset for ImportFile.CorrectsOffset, or nil unless exactly one file fits.
 	CorrectsOffset *uint64

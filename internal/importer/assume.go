@@ -42,7 +42,7 @@ func (d *decision) applyAssumptions() {
 		if r.Assumption != AssumeSaved || r.verdict.State != StateAmbiguous {
 			return false
 		}
-		return r.pairWith(d.findEqualBytesOf(r.decidedRow))
+		return r.pairWith(d.findDuplicateOf(r.decidedRow))
 	})
 	for _, r := range assumed {
 		// Either this row or a winner is missing, and without their bytes nothing says which.
@@ -69,7 +69,12 @@ func (d *decision) pairByName(r *assumedRow, elementCount int, winners map[tie][
 	} else if !hasEnd {
 		return false
 	}
-	isPaired := r.pairWith(d.findSameNameOf(r.decidedRow, pathEnd, d.hasJob && r.Assumption == AssumeSavedIfSameName))
+	saved := d.findSameNameOf(r.decidedRow, pathEnd)
+	// A rerun would find that version superseded, and would save an empty row instead of refusing it.
+	if saved != nil && saved.file.isCorrected && r.isEmpty() {
+		saved = nil
+	}
+	isPaired := r.pairWith(saved)
 	switch {
 	case !d.isPresumedUnchanged(r.decidedRow) || !hasEnd:
 	case isPaired:

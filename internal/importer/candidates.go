@@ -100,13 +100,13 @@ func (c candidates) findSameName(content, pathEnd string, row *Row, ownFile *fil
 }
 
 // findEqualBytes returns an unexplained version of another file with the bytes of row, or nil. It prefers those of findSameName.
-func (c candidates) findEqualBytes(row *Row, ownFile *file) *version {
+func (c candidates) findEqualBytes(row *Row, ownFile *file, needsCurrent bool) *version {
 	if row.Path == "" {
-		return c.findSameName(string(row.Digest), "", row, ownFile, false)
+		return c.findSameName(string(row.Digest), "", row, ownFile, needsCurrent)
 	}
-	latest := c.findLatest(candidateKey{content: string(row.Digest)}, row, ownFile, false)
+	latest := c.findLatest(candidateKey{content: string(row.Digest)}, row, ownFile, needsCurrent)
 	if latest != nil {
-		if named := c.findSameName(string(row.Digest), "", row, ownFile, false); named != nil {
+		if named := c.findSameName(string(row.Digest), "", row, ownFile, needsCurrent); named != nil {
 			return named
 		}
 	}

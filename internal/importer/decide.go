@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 )
@@ -29,6 +30,8 @@ type decidedRow struct {
 	Row
 	// match is the result of step 1, or nil.
 	match *file
+	// isMatchedByOffset is set if CorrectsOffset gave match. The user has then identified the row, so step 4 does not apply.
+	isMatchedByOffset bool
 	// verdict has no State until a step has decided.
 	verdict *Verdict
 }
@@ -108,6 +111,7 @@ func (d *decision) match(r *decidedRow) {
 		if r.match = d.matchOffset(&r.Row); r.match == nil {
 			*r.verdict = Verdict{State: StateConflict, Cause: CauseInvalidOffset}
 		}
+		r.isMatchedByOffset = r.match != nil
 	}
 	if r.match != nil && len(r.Digest) == 0 && !d.isPresumedUnchanged(r) {
 		r.verdict.State = StateNeedsDigest
@@ -164,8 +168,9 @@ func (d *decision) compare(r *decidedRow) {
 	verdict := d.compareRow(&r.Row, file, r.isCorrection())
 	switch {
 	case verdict.State == StateSave:
-		file.isExplained = true
-		return
+		if file.isExplained, file.isCorrected = true, d.hasJob; !r.isMatchedByOffset {
+			return
+		}
 	case verdict.State == StateDuplicate:
 		verdict.CanBeOmitted = d.isStatus || !r.IsAbsent
 		file.isExplained, current.isExplained = true, verdict.CanBeOmitted
@@ -181,14 +186,15 @@ func (d *decision) compare(r *decidedRow) {
 // checkDoubt is steps 4 and 5.
 func (d *decision) checkDoubt(r *decidedRow) Verdict {
 	var verdict Verdict
-	if equal := d.findEqualBytesOf(r); equal != nil && !r.isEmpty() {
+	switch equal, named := d.findEqualBytesOf(r), d.findEqualNameOf(r); {
+	case equal != nil && !d.isSupersededInJob(equal) && (!r.isEmpty() || equal.file == named.getFile()):
 		verdict = makeVerdict(StateAmbiguous, CauseEqualBytes, equal)
-	} else if named := d.findEqualNameOf(r); named == nil {
-		verdict = makeVerdict(StateSave, 0, r.match.getCurrent())
-	} else if equal != nil && equal.file == named.file {
-		verdict = makeVerdict(StateAmbiguous, CauseEqualBytes, equal)
-	} else {
+	case named != nil:
 		verdict = makeVerdict(StateAmbiguous, CauseEqualName, named.file.getCurrent())
+	case equal != nil && !r.isEmpty():
+		verdict = makeVerdict(StateAmbiguous, CauseEarlierBytes, equal.file.getCurrent())
+	default:
+		verdict = makeVerdict(StateSave, 0, r.match.getCurrent())
 	}
 	switch isAmbiguous := verdict.State == StateAmbiguous; {
 	case r.Assumption == AssumeNew:
@@ -197,7 +203,7 @@ func (d *decision) checkDoubt(r *decidedRow) Verdict {
 	case len(r.Digest) == 0 && !d.isPresumedUnchanged(r) && (isAmbiguous || r.Assumption != AssumeNothing):
 		verdict = Verdict{State: StateNeedsDigest}
 	case isAmbiguous:
-		if same := d.findSameNameOf(r, "", d.hasJob); same != nil {
+		if same := d.findSameNameOf(r, ""); same != nil {
 			verdict = makeVerdict(StateAmbiguous, CauseEqualBytes, same)
 			verdict.HasSameName = true
 		}
@@ -205,11 +211,28 @@ func (d *decision) checkDoubt(r *decidedRow) Verdict {
 	return verdict
 }
 
+// isSupersededInJob reports whether a correction has replaced v. No row is a duplicate of such a version, with any Assumption.
+func (d *decision) isSupersededInJob(v *version) bool { return d.hasJob && v != v.file.getCurrent() }
+
+// findEqualBytesOf returns the version that makes r ambiguous by its bytes, or nil. A superseded version with
+// the name of r precedes a current one with another name only if r may be a rollback of its file.
 func (d *decision) findEqualBytesOf(r *decidedRow) *version {
 	if len(r.Digest) == 0 {
 		return nil
 	}
-	return cmp.Or(findEarlierBytes(&r.Row, r.match), d.candidates.findEqualBytes(&r.Row, r.match))
+	equal := cmp.Or(findEarlierBytes(&r.Row, r.match), d.candidates.findEqualBytes(&r.Row, r.match, false))
+	if equal != nil && d.isSupersededInJob(equal) && (r.match != nil || equal.file.isExplained || bytes.Equal(r.Digest, equal.file.getCurrent().Digest)) {
+		return cmp.Or(d.findDuplicateOf(r), equal)
+	}
+	return equal
+}
+
+// findDuplicateOf returns the version that r would take with AssumeSaved, or nil.
+func (d *decision) findDuplicateOf(r *decidedRow) *version {
+	if !d.hasJob || len(r.Digest) == 0 {
+		return d.findEqualBytesOf(r)
+	}
+	return d.candidates.findEqualBytes(&r.Row, r.match, true)
 }
 
 // findEqualNameOf also applies without a job ID while the bytes of r are unknown, because they may be those of the result.
@@ -221,16 +244,16 @@ func (d *decision) findEqualNameOf(r *decidedRow) *version {
 }
 
 // findSameNameOf returns an unexplained version with the bytes of r, and with its name or an end of its path, or nil.
-// Unless pathEnd is empty, the version's path ends with that.
-func (d *decision) findSameNameOf(r *decidedRow, pathEnd string, needsCurrent bool) *version {
+// Unless pathEnd is empty, the version's path ends with that. With a job ID, the version is current.
+func (d *decision) findSameNameOf(r *decidedRow, pathEnd string) *version {
 	if len(r.Digest) == 0 {
 		if !d.isPresumedUnchanged(r) || r.match != nil || len(r.SHA256) > 0 {
 			return nil
 		}
 		return d.candidates.findSameName(describeSize(r.SizeBytes), pathEnd, &r.Row, nil, true)
 	}
-	if earlier := findEarlierBytes(&r.Row, r.match); earlier != nil && !needsCurrent && slices.Contains(slices.Collect(r.ListNames()), earlier.Name) {
+	if earlier := findEarlierBytes(&r.Row, r.match); earlier != nil && !d.hasJob && slices.Contains(slices.Collect(r.ListNames()), earlier.Name) {
 		return earlier
 	}
-	return d.candidates.findSameName(string(r.Digest), pathEnd, &r.Row, r.match, needsCurrent)
+	return d.candidates.findSameName(string(r.Digest), pathEnd, &r.Row, r.match, d.hasJob)
 }

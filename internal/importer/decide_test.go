@@ -60,7 +60,7 @@ func parseRows(t *testing.T, text string) (rows []Row) {
 func formatVerdicts(verdicts ...Verdict) string {
 	causes := map[Cause]string{
 		CauseChanged: "changed", CauseOtherMetadata: "metadata", CauseRepeatedFile: "repeated-file", CauseRepeatedName: "repeated-name", CauseInvalidOffset: "invalid-offset",
-		CauseEqualBytes: "bytes", CauseEqualName: "name", CauseSwitchedLink: "link", CauseUncheckedRecord: "unchecked",
+		CauseEqualBytes: "bytes", CauseEqualName: "name", CauseEarlierBytes: "earlier-bytes", CauseSwitchedLink: "link", CauseUncheckedRecord: "unchecked",
 	}
 	var words []string
 	for _, verdict := range verdicts {
@@ -166,7 +166,22 @@ func TestAssumptions(t *testing.T) {
 		"SkipDecidesOthersAgain":   "/a/p=A; /b/q=A skip, /b/p=A skip, /c/p=B skip -> save, duplicate@0, save",
 		"SkipRefusesOtherName":     "/a/p=A; /a/q=A skip -> ambiguous:bytes@0",
 		"SkipAcceptsEndOfPath":     "/a/b/p=A name=b/p; /c/b/p=A skip -> duplicate@0",
-		"SkipRefusesOldBytesInJob": "/a/p=A; /a/p=B correct; /b/p=A skip -> ambiguous:bytes@0; /b/p=A saved -> duplicate@0",
+	})
+}
+
+func TestSupersededVersionIsNotSaved(t *testing.T) {
+	runScripts(t, nil, map[string]string{
+		"MovedInJob": "/a/p=A; /a/p=B correct; /b/p=A skip -> ambiguous:name@1; /b/p=A saved -> ambiguous:name@1; /b/p=A saved correct -> ambiguous:name@1;" +
+			"/b/p=A saved corrects=1",
+		"RenamedInJob":               "/a/p=A; /a/p=B correct; /b/q=A saved -> ambiguous:earlier-bytes@1; /b/q=A corrects=1",
+		"EmptyInJob":                 "/a/p=; /a/p=B correct; /b/p= saved -> ambiguous:name@1",
+		"EmptyBesideCorrectionInJob": "/a/p=; /a/p=B correct, /b/p= saved; /a/p=B correct, /b/p= saved -> duplicate@1, duplicate@2",
+		"BesideCurrentFileInJob":     "/a/p=A; /a/p=B correct; /a/p=B, /b/p=A saved -> duplicate@1, ambiguous:earlier-bytes@1; /a/p=B, /b/p=A new -> duplicate@1, save",
+		"OfAnotherFileInJob":         "/a/p=A, /a/q=C; /a/p=B correct; /a/q=A correct saved -> ambiguous:earlier-bytes@2; /a/q=A correct new",
+		"CurrentAgainInJob":          "/a/p=A; /a/p=B correct; /a/r=A corrects=1; /b/p=A -> ambiguous:bytes@2; /b/p=A saved -> duplicate@2",
+		"BesideEqualFileInJob":       "/a/p=A, /a/q=A; /a/p=B correct; /b/p=A -> ambiguous:name@2; /b/p=A saved -> duplicate@1; /b/p=A saved corrects=2",
+		"OfListedFileInJob":          "/a/p=A, /a/q=A; /a/p=B correct; /a/p=B, /b/p=A -> duplicate@2, ambiguous:bytes@1",
+		"EarlierImportsWithoutJob":   "/a/p=A; /a/p=B; /b/p=A saved -> duplicate@0",
 	})
 }
 
@@ -234,18 +249,25 @@ func TestVerdictTellsCallerWhatToKeep(t *testing.T) {
 
 func TestPredecessorIsOfferedOnlyIfUnique(t *testing.T) {
 	for name, test := range map[string]struct{ saved, listed, expected string }{
-		"OtherIsUnchanged": {"/a/x/p=A, /a/y/p=B", "/b/p=C, /c/p=B", "0 -"},
-		"BothAreEdited":    {"/a/x/p=A, /a/y/p=B", "/b/x/p=C, /b/y/p=D", "0 1"},
-		"EqualSavedBytes":  {"/a/x/p=A, /a/y/p=A, /a/z/p=B", "/b/p=A, /c/p=A, /d/p=C", "- - 2"},
-		"TwoFilesFit":      {"/a/p=A, /b/p=B", "/c/p=C", "-"},
-		"TwoRowsFit":       {"/a/p=A", "/b/p=B, /c/p=C", "- -"},
-		"LongerEndWins":    {"/a/x/p=A", "/b/y/p=B, /b/z/p=C, /b/x/p=D", "- - 0"},
-		"FileIsUnchanged":  {"/a/x/p=A", "/b/x/p=B, /b/y/p=A", "- -"},
-		"PathOfFileWithID": {"/a/p=A id=x, /b/p=B", "/a/p=C", "0"},
-		"RowWithAnotherID": {"/a/p=A id=x, /b/p=B", "/a/p=C id=p", "1"},
+		"OtherIsUnchanged":  {"/a/x/p=A, /a/y/p=B", "/b/p=C, /c/p=B", "0 -"},
+		"BothAreEdited":     {"/a/x/p=A, /a/y/p=B", "/b/x/p=C, /b/y/p=D", "0 1"},
+		"EqualSavedBytes":   {"/a/x/p=A, /a/y/p=A, /a/z/p=B", "/b/p=A, /c/p=A, /d/p=C", "- - 2"},
+		"TwoFilesFit":       {"/a/p=A, /b/p=B", "/c/p=C", "-"},
+		"TwoRowsFit":        {"/a/p=A", "/b/p=B, /c/p=C", "- -"},
+		"LongerEndWins":     {"/a/x/p=A", "/b/y/p=B, /b/z/p=C, /b/x/p=D", "- - 0"},
+		"FileIsUnchanged":   {"/a/x/p=A", "/b/x/p=B, /b/y/p=A", "- -"},
+		"PathOfFileWithID":  {"/a/p=A id=x, /b/p=B", "/a/p=C", "0"},
+		"RowWithAnotherID":  {"/a/p=A id=x, /b/p=B", "/a/p=C id=p", "1"},
+		"Rollback":          {"/a/p=A; /a/p=B correct", "/b/p=A", "1"},
+		"RenamedRollback":   {"/a/p=A; /a/p=B correct", "/b/q=A", "1"},
+		"TwoRollbacksFit":   {"/a/p=A, /a/q=A; /a/p=B correct, /a/q=C correct", "/b/r=A", "-"},
+		"NameWinsOverBytes": {"/a/p=A; /a/p=B correct", "/b/q=A, /b/p=C", "- 1"},
+		"FileIsInConflict":  {"/a/p=A", "/a/p=B, /b/p=C", "- -"},
+		"RowIsMatched":      {"/a/p=A, /a/q=C; /a/p=B correct", "/a/q=A correct", "-"},
+		"CurrentIsListed":   {"/a/p=A; /a/p=B correct", "/b/p=A, /c/p=B", "- -"},
 	} {
 		log := &testLog{jobID: "job"}
-		log.importRows(parseRows(t, test.saved)...)
+		runScript(t, log, test.saved)
 		var offsets []string
 		for _, verdict := range Decide(List{JobID: "job", Rows: parseRows(t, test.listed)}, log.records) {
 			if offsets = append(offsets, "-"); verdict.HasPredecessor {

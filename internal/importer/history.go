@@ -26,6 +26,8 @@ type file struct {
 	rowCount int
 	// isExplained is set once a row is a duplicate or the next version of the file.
 	isExplained bool
+	// isCorrected is set, in a job, if a row has other bytes than the current version and supersedes it.
+	isCorrected bool
 }
 
 // getCurrent returns nil if f is nil.

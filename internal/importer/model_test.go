@@ -167,6 +167,9 @@ func TestRandomHistories(t *testing.T) {
 			require.Greater(t, counts["saved rows"], int(*historyCount))
 			require.Positive(t, counts["reruns"])
 			require.Positive(t, counts["resumes"])
+			if options.id < 1 {
+				require.Positive(t, counts["advised rollbacks"])
+			}
 		})
 	}
 }
@@ -228,6 +231,37 @@ func (h *randomHistory) answerAmbiguities(run []*step) (rows []Row) {
 	return rows
 }
 
+// followAdvice applies, to one ambiguous row at a time, the override that `sidelog import` prints for "the refused files are the saved ones".
+// If the refusal names a record of the row's own file, the row must then be a duplicate or the successor of a current version.
+func (h *randomHistory) followAdvice(files []*logicalFile, rows []Row) {
+	for index, verdict := range Decide(List{JobID: h.jobID, Rows: rows}, h.records) {
+		if h.jobID == "" || verdict.State != StateAmbiguous || h.owners[verdict.Record.Offset] != files[index].number {
+			continue
+		}
+		advisedRows := slices.Clone(rows)
+		switch row := &advisedRows[index]; {
+		case !verdict.MayBeNextVersion():
+			row.Assumption = AssumeSaved
+		case verdict.HasPredecessor:
+			row.CorrectsOffset = &verdict.Record.Offset
+		default:
+			continue
+		}
+		result := Decide(List{JobID: h.jobID, Rows: advisedRows}, h.records)[index]
+		if result.IsRefusal() || result.Record == nil || slices.ContainsFunc(h.records[result.Record.Offset+1:], func(later Record) bool {
+			return h.getOriginalOffset(later.Offset) == result.OriginalOffset
+		}) {
+			h.t.Fatalf("%s\nthe advice for %s of file %d gives %s, expected a duplicate or the successor of a current version",
+				h.formatTrace(), formatVerdicts(verdict), files[index].number, formatVerdicts(result))
+		}
+		if result.State == StateSave && slices.ContainsFunc(h.records, func(earlier Record) bool {
+			return h.getOriginalOffset(earlier.Offset) == result.OriginalOffset && slices.Equal(earlier.Digest, result.Digest)
+		}) {
+			h.counts["advised rollbacks"]++
+		}
+	}
+}
+
 // decide also checks that the records which an importer fetches give the verdicts of all records.
 func (h *randomHistory) decide(rows []Row) []State {
 	list := List{JobID: h.jobID, Rows: rows}
@@ -250,6 +284,7 @@ func (h *randomHistory) runRound() {
 		return
 	}
 	files, rows := h.drawList(false)
+	h.followAdvice(files, rows)
 	rows = h.answerAmbiguities(h.planRun(files, rows, nil, false))
 	run := h.planRun(files, rows, nil, h.draw(0.3))
 	switch h.random.IntN(4) {

@@ -43,7 +43,7 @@ type Row struct {
 	IsAbsent bool
 	// IsCorrection allows other bytes than the job has saved for the file.
 	IsCorrection bool
-	// CorrectsOffset names a record of the file, for a row that matches none. It implies IsCorrection.
+	// CorrectsOffset names a record of the file, for a row that matches none. It implies IsCorrection, and such a row is never ambiguous by step 4.
 	CorrectsOffset *uint64
 	Assumption     Assumption
 }
@@ -56,10 +56,10 @@ const (
 	AssumeNothing Assumption = iota
 	// AssumeNew saves the row.
 	AssumeNew
-	// AssumeSaved makes the row a duplicate of an unexplained record with its bytes. Each record stands for one row.
+	// AssumeSaved makes the row a duplicate of an unexplained record with its bytes. With a job ID, the record must be current.
+	// Each record stands for one row.
 	AssumeSaved
-	// AssumeSavedIfSameName is --skip-ambiguous: AssumeSaved, but the record's name must be the row's name or an end of its
-	// path and, with a job ID, the record must be current.
+	// AssumeSavedIfSameName is --skip-ambiguous: AssumeSaved, but the record's name must be the row's name or an end of its path.
 	AssumeSavedIfSameName
 )
 

@@ -42,6 +42,9 @@ const (
 	// CauseEqualName is the ambiguity of a row with the name or path of a file whose current version is Verdict.Record.
 	// AssumeNew resolves it, as does the offset of the row's earlier version as Row.CorrectsOffset.
 	CauseEqualName
+	// CauseEarlierBytes is the ambiguity, in a job, of a row with the bytes of a superseded version
+	// of the file whose current version is Verdict.Record. It is resolved like CauseEqualName.
+	CauseEarlierBytes
 	// CauseSwitchedLink is the ambiguity of a row that equals Verdict.Record, and whose listed path has
 	// led to another saved file since. Each Assumption resolves it.
 	CauseSwitchedLink
@@ -65,7 +68,7 @@ type Verdict struct {
 	IsAssumed bool
 	// HasSameName is set if AssumeSavedIfSameName would accept Record for an ambiguous row.
 	HasSameName bool
-	// HasPredecessor is set for CauseEqualName if Record's file is the only one that the row is likely to be a version of.
+	// HasPredecessor is set with MayBeNextVersion if Record's file is the only one that the row is likely to be a version of.
 	HasPredecessor bool
 	// CanBeOmitted is set for a duplicate that a part of the list may replace by Record.Offset in List.SavedOffsets.
 	// Any other duplicate must stay in that part, with its Assumption.
@@ -76,6 +79,11 @@ type Verdict struct {
 
 // IsRefusal reports whether the row is in conflict or ambiguous.
 func (v *Verdict) IsRefusal() bool { return v.State == StateConflict || v.State == StateAmbiguous }
+
+// MayBeNextVersion reports whether the row is ambiguous because it may be the next version of a saved file, and not a duplicate.
+func (v *Verdict) MayBeNextVersion() bool {
+	return v.Cause == CauseEqualName || v.Cause == CauseEarlierBytes
+}
 
 // DescribeRefusal returns the reason for a refusal of row, without advice.
 func (v *Verdict) DescribeRefusal(jobID string, row *Row) string {
@@ -100,6 +108,8 @@ func (v *Verdict) DescribeRefusal(jobID string, row *Row) string {
 		reason = "is ambiguous: equal bytes were saved " + saved + ", which may be the same file"
 	case CauseEqualName:
 		reason = fmt.Sprintf("is ambiguous: job %.140q saved a file with its name or path %s, of which it may be another version", jobID, saved)
+	case CauseEarlierBytes:
+		reason = fmt.Sprintf("is ambiguous: it has the bytes of an earlier version of the file that job %.140q saved %s, and may be a rollback of that", jobID, saved)
 	case CauseSwitchedLink:
 		reason = "is ambiguous: it was saved " + saved + ", and another file was saved later through the same symbolic link"
 	case CauseUncheckedRecord:

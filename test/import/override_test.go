@@ -31,6 +31,7 @@ func TestOverrides(t *testing.T) {
 		"AdviceCoversAllFiles":                  testAdviceCoversAllFiles,
 		"AdviceNamesTheDirectoryOfManyFiles":    testAdviceNamesTheDirectoryOfManyFiles,
 		"AdviceCorrectsEachFileOfOneName":       testAdviceCorrectsEachFileOfOneName,
+		"AdviceSavesRollbacksOfMovedFiles":      testAdviceSavesRollbacksOfMovedFiles,
 		"AdviceOmitsUncertainOffset":            testAdviceOmitsUncertainOffset,
 		"AdviceCoversNoUnreadFile":              testAdviceCoversNoUnreadFile,
 		"OffsetBelongsToOneGroup":               testOffsetBelongsToOneGroup,
@@ -102,10 +103,20 @@ func testCorrectionAfterRollbackFromMovedFile(f fixture) {
 	f.rename("a", "old")
 	f.writeFiles("a/p=B")
 	f.requireImport("a --job-id=j --correct=a/p", "AB")
-	f.requireImport("old --job-id=j --correct=old/p@1", "ABA")
+	f.requireRefusal("old --job-id=j --correct=old/p --assume-saved=old/p", `ambiguous.*offset 1`, "AB")
+	require.Contains(f.T, f.followAdvice(sameFilesAdvice, "ABA", f.buildArgs("old --job-id=j --correct=old/p")...), "--job-id=j --correct=old/p@1")
 	for range 2 {
 		f.requireImport("a --job-id=j --correct=a/p", "ABAB")
 	}
+}
+
+func testAdviceSavesRollbacksOfMovedFiles(f fixture) {
+	f.writeFiles("a/p=A", "a/q=B", "a/r=A")
+	f.requireImport("a --job-id=j", "ABA")
+	f.writeFiles("a/p=C", "a/q=D")
+	f.requireImport("a --job-id=j --correct=a", "ABACD")
+	f.writeFiles("b/p=A", "b/r=A", "b/renamed=B")
+	require.Contains(f.T, f.followAdvice(sameFilesAdvice, "ABACDAB", f.buildArgs("b --job-id=j")...), "--correct=b/p@3 --assume-saved=b/r --correct=b/renamed@4")
 }
 
 func testCorrectionOfMovedUnchangedFile(f fixture) {
