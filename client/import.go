@@ -39,6 +39,7 @@ type ImportFile struct {
 	// Directory is the imported directory that holds Path, if any.
 	Directory string
 	// SavedOffsets holds records of the saved files that this list omits, if it is a part of a longer one.
+	// If one is at or after the group's next offset, the files of the group fail with CODE_CONFLICT.
 	// They make no file ambiguous. The union over the files of a group counts, so one of them can carry all.
 	SavedOffsets []OffsetRange
 	// IsCorrection saves the file as a new record if its job has saved other bytes for it.

@@ -49,6 +49,9 @@ func (g *groupPlan) check(ctx context.Context) error {
 	if err != nil && !isGroupMissing {
 		return err
 	}
+	if err := c.checkSavedOffsets(); err != nil {
+		return err
+	}
 	if err := c.decideFiles(ctx, !isGroupMissing); err != nil {
 		return err
 	}
@@ -64,6 +67,22 @@ func (g *groupPlan) check(ctx context.Context) error {
 		return nil
 	}
 	return err
+}
+
+// checkSavedOffsets refuses to import a part of a list if the group has lost records of the files that the part omits.
+func (c *groupCheck) checkSavedOffsets() error {
+	g := c.plan
+	// Without files, no response has set g.limits.
+	if g.isStatus() || len(c.files) == 0 {
+		return nil
+	}
+	for _, offsets := range g.savedOffsets {
+		if offsets.Last >= g.limits.nextOffset {
+			return api.Refusedf(api.Code_CODE_CONFLICT, "the list omits a file that was saved at offset %d (saved_offsets), but the next offset of group %q is %d, "+
+				"as after a restore or a recovery; import the full list", offsets.Last, g.name, g.limits.nextOffset)
+		}
+	}
+	return nil
 }
 
 // decideFiles sets the verdicts, and repeats that until neither the records nor the sources can change one.

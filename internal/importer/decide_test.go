@@ -223,6 +223,17 @@ func TestStatusOfAbsentSources(t *testing.T) {
 	})
 }
 
+func TestRefusalClaimsEqualBytesOnlyIfKnown(t *testing.T) {
+	log := &testLog{jobID: "job"}
+	log.importRows(parseRows(t, "/a/p=A sha256")...)
+	for text, expected := range map[string]string{
+		"/b/p=B absent": "its bytes are unknown, and a file with its name was saved at offset 0", "/b/p=A sha256 absent": "equal bytes were saved at offset 0",
+	} {
+		rows := parseRows(t, text)
+		require.Contains(t, DecideStatus(List{JobID: log.jobID, Rows: rows}, log.records)[0].DescribeRefusal(log.jobID, &rows[0]), expected)
+	}
+}
+
 func TestSavedOffsetsStandForOmittedRows(t *testing.T) {
 	log := &testLog{jobID: "job"}
 	log.importRows(parseRows(t, "/a/p=A, /b/p=A, /c/p=A")...)

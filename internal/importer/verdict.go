@@ -106,6 +106,9 @@ func (v *Verdict) DescribeRefusal(jobID string, row *Row) string {
 		reason = fmt.Sprintf("cannot correct offset %d: job %.140q has no file there, or one with another ID", *row.CorrectsOffset, jobID)
 	case CauseEqualBytes:
 		reason = "is ambiguous: equal bytes were saved " + saved + ", which may be the same file"
+		if row.IsAbsent && len(v.Digest) == 0 {
+			reason = "is ambiguous: its bytes are unknown, and a file with its name was saved " + saved + ", which may be the same file"
+		}
 	case CauseEqualName:
 		reason = fmt.Sprintf("is ambiguous: job %.140q saved a file with its name or path %s, of which it may be another version", jobID, saved)
 	case CauseEarlierBytes:

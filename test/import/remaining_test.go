@@ -23,6 +23,7 @@ func TestRemaining(t *testing.T) {
 	sh, _ := clitest.StartCluster(t, devcluster.Config{})
 	runTests(t, sh, map[string]func(fixture){
 		"KeepsIdentity":                 testKeepsIdentity,
+		"AfterLossOfOmittedRecord":      testAfterLossOfOmittedRecord,
 		"AfterKill":                     testAfterKill,
 		"WithAbsentCopy":                testWithAbsentCopy,
 		"WithCopyOfRowWithoutDigest":    testWithCopyOfRowWithoutDigest,
@@ -63,6 +64,19 @@ func testKeepsIdentity(f fixture) {
 	}
 	require.Regexp(f.T, `(?m)^5\t.*\tsub/_DONE\tj$`, f.Run("read", f.group, "--no-data"))
 	f.requireManifestImport("ACLABC", rows...)
+}
+
+// The new group equals one that is restored to the point after its first record.
+func testAfterLossOfOmittedRecord(f fixture) {
+	f.writeFiles("a=A", "b=B", "d=D")
+	rows := []string{"a", "b", "c", "d"}
+	remaining := f.writeRemaining(rows...)
+	f.Run("group", "delete", f.group, "--force")
+	f.requireImport("a --job-id=j --create", "A")
+	f.writeFiles("c=C")
+	f.RequireFailure(`saved at offset 1 \(saved_offsets\), but the next offset .* is 1.*import the full list`, "import", "--manifest", remaining)
+	f.requireLog("A")
+	f.requireManifestImport("ABCD", rows...)
 }
 
 func testAfterKill(f fixture) {
