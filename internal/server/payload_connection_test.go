@@ -149,7 +149,9 @@ func TestGoClientMovesDataOnPayloadConnections(t *testing.T) {
 				_, err := group.ReadRecord(ctx, 0, &downloaded, client.ReadOptions{})
 				require.NoError(t, err)
 				require.True(t, bytes.Equal(data, downloaded.Bytes()))
-				require.EqualValues(t, 1, dialer.dialCount.Load(), "the download has resumed on another replica's payload connection")
+				require.Positive(t, dialer.dialCount.Load())
+				// An attempt that ends before the record's description, as after an election, dials without receiving data.
+				require.Less(t, dialer.receivedBytes.Load(), int64(1536<<10), "the download has resumed on another replica's payload connection")
 				status, err := group.GetStatus(ctx, client.ReadOptions{})
 				require.NoError(t, err)
 				require.EqualValues(t, 1, status.NextOffset)
