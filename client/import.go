@@ -189,6 +189,8 @@ type ImportConflict struct {
 	AcceptsAssumeNew bool
 	// AcceptsCorrection is set if IsCorrection would save the file.
 	AcceptsCorrection bool
+	// IsMatchedCorrection is set for a correction of a saved file to the bytes of another one. AssumeNew saves it as the next version of its own file.
+	IsMatchedCorrection bool
 	// IsByName is set if the file is ambiguous by its name or path, or by the bytes of a version that its job has superseded.
 	// It may be a new version of a saved file.
 	IsByName bool

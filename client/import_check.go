@@ -290,10 +290,11 @@ func (c *groupCheck) setRefusal(file *checkedFile) {
 	result.AppendResult = c.plan.group.newAppendResult(c.byOffset[record.Offset].Result, false)
 	result.Conflict = &ImportConflict{
 		Offset: record.Offset, Path: record.Path, Name: cmp.Or(record.ID, record.Name),
-		AcceptsAssumeSaved:   result.IsAmbiguous && !verdict.MayBeNextVersion() && file.Assumption != AssumeSaved,
+		AcceptsAssumeSaved:   result.IsAmbiguous && !verdict.MayBeNextVersion() && !verdict.IsMatchedCorrection && file.Assumption != AssumeSaved,
 		AcceptsSkipAmbiguous: verdict.HasSameName, AcceptsAssumeNew: result.IsAmbiguous, AcceptsCorrection: verdict.Cause == importer.CauseChanged,
+		IsMatchedCorrection: verdict.IsMatchedCorrection,
 	}
-	if result.Conflict.IsByName = verdict.MayBeNextVersion(); verdict.HasPredecessor {
+	if result.Conflict.IsByName = verdict.MayBeNextVersion() && !verdict.IsMatchedCorrection; verdict.HasPredecessor {
 		result.Conflict.CorrectsOffset = new(record.Offset)
 	}
 }

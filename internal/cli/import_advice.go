@@ -70,7 +70,7 @@ func newCommandLine(args []string, flags *pflag.FlagSet, list *importListFlags, 
 // formatAdvice returns the commands that resolve all refusals among results at once, or "".
 func (c commandLine) formatAdvice(files []importFile, results []client.ImportResult) string {
 	var sameFiles, otherFiles, uncheckedFiles []importFile
-	isMoved, offsetAdvice := map[string]bool{}, ""
+	isMoved, offsetAdvice, hasMatchedCorrection := map[string]bool{}, "", false
 	for index, result := range results {
 		resolutions := listResolutions(result.Conflict)
 		if len(resolutions) == 0 {
@@ -83,6 +83,7 @@ func (c commandLine) formatAdvice(files []importFile, results []client.ImportRes
 		if result.Conflict.IsByName && result.Conflict.CorrectsOffset == nil {
 			offsetAdvice = "\nIf an ambiguous file is a new version of a saved one, --correct=PATH@OFFSET says of which; 'sidelog import-status --job-id=ID --list' shows the offsets."
 		}
+		hasMatchedCorrection = hasMatchedCorrection || result.Conflict.IsMatchedCorrection
 		sameFiles = append(sameFiles, importFile{importEntry: entry})
 		entry.override = resolutions[len(resolutions)-1]
 		otherFiles = append(otherFiles, importFile{importEntry: entry})
@@ -115,10 +116,10 @@ func (c commandLine) formatAdvice(files []importFile, results []client.ImportRes
 		}
 		advice = append(advice, text+command)
 	}
-	if slices.ContainsFunc(sameFiles, func(file importFile) bool { return !isOther(file) }) {
+	if hasMatchedCorrection || slices.ContainsFunc(sameFiles, func(file importFile) bool { return !isOther(file) }) {
 		addAdvice(sameAdvice, sameCommand)
 	}
-	if slices.ContainsFunc(otherFiles, isOther) {
+	if slices.ContainsFunc(otherFiles, isOther) && (len(advice) == 0 || otherCommand != sameCommand) {
 		addAdvice(otherAdvice, otherCommand)
 	}
 	return strings.Join(advice, "\n") + offsetAdvice

@@ -29,7 +29,7 @@ func (d *decision) applyAssumptions() {
 	for index := range d.rows {
 		r := &d.rows[index]
 		// An empty file is not ambiguous by its bytes, but must not be saved again with the rest of its moved directory.
-		isMovable := r.verdict.State == StateAmbiguous || r.verdict.State == StateSave && r.match == nil && r.isEmpty()
+		isMovable := r.verdict.State == StateAmbiguous && !r.verdict.IsMatchedCorrection || r.verdict.State == StateSave && r.match == nil && r.isEmpty()
 		if isMovable && r.isAssumedSaved() {
 			assumed, maxElementCount = append(assumed, &assumedRow{decidedRow: r, earlier: *r.verdict}), max(maxElementCount, strings.Count(r.Path, "/"))
 		}

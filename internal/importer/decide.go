@@ -202,6 +202,8 @@ func (d *decision) checkDoubt(r *decidedRow) Verdict {
 		verdict.IsAssumed = isAmbiguous
 	case len(r.Digest) == 0 && !d.isPresumedUnchanged(r) && (isAmbiguous || r.Assumption != AssumeNothing):
 		verdict = Verdict{State: StateNeedsDigest}
+	case isAmbiguous && r.match != nil && r.isCorrection():
+		verdict.IsMatchedCorrection = true
 	case isAmbiguous:
 		if same := d.findSameNameOf(r, ""); same != nil {
 			verdict = makeVerdict(StateAmbiguous, CauseEqualBytes, same)

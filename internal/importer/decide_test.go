@@ -185,6 +185,13 @@ func TestSupersededVersionIsNotSaved(t *testing.T) {
 	})
 }
 
+func TestMatchedCorrectionIsNoDuplicateOfAnotherFile(t *testing.T) {
+	runScripts(t, nil, map[string]string{
+		"OtherName": "/a/p=A, /a/q=B; /a/q=A correct saved -> ambiguous:bytes@0; /a/q=A correct new; /a/q=A -> duplicate@2",
+		"SameName":  "/a/p=A, /b/p=B; /b/p=A correct skip -> ambiguous:bytes@0",
+	})
+}
+
 func TestEmptyFiles(t *testing.T) {
 	runScripts(t, nil, map[string]string{
 		"OtherName":            "/a/p=; /a/q=; /a/r= saved; /a/p= -> duplicate@0",

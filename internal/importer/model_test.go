@@ -233,13 +233,20 @@ func (h *randomHistory) answerAmbiguities(run []*step) (rows []Row) {
 
 // followAdvice applies, to one ambiguous row at a time, the override that `sidelog import` prints for "the refused files are the saved ones".
 // If the refusal names a record of the row's own file, the row must then be a duplicate or the successor of a current version.
+// A correction of the file that it matches must be saved, whichever record the refusal names.
 func (h *randomHistory) followAdvice(files []*logicalFile, rows []Row) {
 	for index, verdict := range Decide(List{JobID: h.jobID, Rows: rows}, h.records) {
-		if h.jobID == "" || verdict.State != StateAmbiguous || h.owners[verdict.Record.Offset] != files[index].number {
+		if h.jobID == "" || verdict.State != StateAmbiguous {
+			continue
+		}
+		isCorrectedInPlace := rows[index].IsCorrection && newHistory(h.jobID, h.records).matchRow(&rows[index], true) != nil
+		if !isCorrectedInPlace && h.owners[verdict.Record.Offset] != files[index].number {
 			continue
 		}
 		advisedRows := slices.Clone(rows)
 		switch row := &advisedRows[index]; {
+		case verdict.IsMatchedCorrection:
+			row.Assumption = AssumeNew
 		case !verdict.MayBeNextVersion():
 			row.Assumption = AssumeSaved
 		case verdict.HasPredecessor:
@@ -248,7 +255,7 @@ func (h *randomHistory) followAdvice(files []*logicalFile, rows []Row) {
 			continue
 		}
 		result := Decide(List{JobID: h.jobID, Rows: advisedRows}, h.records)[index]
-		if result.IsRefusal() || result.Record == nil || slices.ContainsFunc(h.records[result.Record.Offset+1:], func(later Record) bool {
+		if result.IsRefusal() || isCorrectedInPlace && result.State != StateSave || result.Record == nil || slices.ContainsFunc(h.records[result.Record.Offset+1:], func(later Record) bool {
 			return h.getOriginalOffset(later.Offset) == result.OriginalOffset
 		}) {
 			h.t.Fatalf("%s\nthe advice for %s of file %d gives %s, expected a duplicate or the successor of a current version",

@@ -87,7 +87,7 @@ func (d *decision) findPredecessors() {
 // indexUnclaimedFiles first explains one record for each row with CauseEqualBytes. The result has nil for a key of several files.
 func (d *decision) indexUnclaimedFiles() map[predecessorKey]*file {
 	for index := range d.rows {
-		if r := &d.rows[index]; r.verdict.Cause == CauseEqualBytes {
+		if r := &d.rows[index]; r.verdict.Cause == CauseEqualBytes && !r.verdict.IsMatchedCorrection {
 			if equal := d.findDuplicateOf(r); equal != nil {
 				equal.isExplained, equal.file.isExplained = true, true
 			}

@@ -70,6 +70,9 @@ type Verdict struct {
 	HasSameName bool
 	// HasPredecessor is set with MayBeNextVersion if Record's file is the only one that the row is likely to be a version of.
 	HasPredecessor bool
+	// IsMatchedCorrection is set for an ambiguous correction of the file that the row matches. It is never a duplicate
+	// of another file's record: only AssumeNew resolves it, and saves it as the next version of its own file.
+	IsMatchedCorrection bool
 	// CanBeOmitted is set for a duplicate that a part of the list may replace by Record.Offset in List.SavedOffsets.
 	// Any other duplicate must stay in that part, with its Assumption.
 	CanBeOmitted bool

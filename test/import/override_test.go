@@ -32,6 +32,7 @@ func TestOverrides(t *testing.T) {
 		"AdviceNamesTheDirectoryOfManyFiles":    testAdviceNamesTheDirectoryOfManyFiles,
 		"AdviceCorrectsEachFileOfOneName":       testAdviceCorrectsEachFileOfOneName,
 		"AdviceSavesRollbacksOfMovedFiles":      testAdviceSavesRollbacksOfMovedFiles,
+		"AdviceSavesCorrectionOfEqualBytes":     testAdviceSavesCorrectionOfEqualBytes,
 		"AdviceOmitsUncertainOffset":            testAdviceOmitsUncertainOffset,
 		"AdviceCoversNoUnreadFile":              testAdviceCoversNoUnreadFile,
 		"OffsetBelongsToOneGroup":               testOffsetBelongsToOneGroup,
@@ -117,6 +118,15 @@ func testAdviceSavesRollbacksOfMovedFiles(f fixture) {
 	f.requireImport("a --job-id=j --correct=a", "ABACD")
 	f.writeFiles("b/p=A", "b/r=A", "b/renamed=B")
 	require.Contains(f.T, f.followAdvice(sameFilesAdvice, "ABACDAB", f.buildArgs("b --job-id=j")...), "--correct=b/p@3 --assume-saved=b/r --correct=b/renamed@4")
+}
+
+func testAdviceSavesCorrectionOfEqualBytes(f fixture) {
+	f.writeFiles("p=A", "q=B")
+	f.requireImport("p q --job-id=j", "AB")
+	f.writeFiles("q=A")
+	f.requireRefusal("q --job-id=j --correct=q --assume-saved=q", `ambiguous.*offset 0(?s:.*)are the saved ones`, "AB")
+	f.followAdvice(sameFilesAdvice, "ABA", f.buildArgs("q --job-id=j --correct=q")...)
+	f.requireImport("p q --job-id=j", "ABA")
 }
 
 func testCorrectionOfMovedUnchangedFile(f fixture) {

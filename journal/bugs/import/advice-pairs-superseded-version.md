@@ -10,6 +10,8 @@
   another file with its bytes would otherwise refuse the advised command, and the next advice would pair the row with that file.
 - **Also found**, once the model followed the advice: it offered the offset of a file that another row matched, so the command failed with "both match".
   With 40,000 histories it also showed that an empty file, paired with a version that the same list corrects, would be saved by the rerun. It is now saved at once.
+- **A second form** needs no move: `q` is corrected to the bytes of the unlisted `p`, and the advice, `--assume-saved=q`, paired it with `p`.
+  `--skip-ambiguous` did the same for equal names. No assumption now pairs a matched correction, and its advice is `--assume-new`.
 - **Cost:** a job's list cannot hold a copy of a superseded version without saving it again. If that list makes the correction, only its rerun is refused.
 - **Rejected:** allowing the pair if another row has the current version. That keeps such lists working, but "saved" would have two meanings in a job.
 - **Tests:** `importer.TestSupersededVersionIsNotSaved`, `followAdvice` in `TestRandomHistories`, and `TestOverrides/CorrectionAfterRollbackFromMovedFile`
