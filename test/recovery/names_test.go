@@ -83,12 +83,18 @@ func TestGroupWhoseNameWasTakenReturnsUnderAnotherName(t *testing.T) {
 	sh.WithInput("renamed").Run("append", displacedName)
 	require.Equal(t, "former\nrenamed\n", sh.Run("read", displacedName))
 	sh.WaitForVerify()
-	// The nodes that report after the first one count as lost until then, so their replicas may have moved.
-	holders := clitest.FindReplicaNodes(sh, cluster, displacedName)
-	holders = slices.DeleteFunc(holders, func(node *devcluster.Node) bool { return !slices.Contains(returning, node) })
-	require.NotEmpty(t, holders)
-	for _, node := range holders {
-		require.Equal(t, displacedName, clitest.GetReplicaStatus(t, node.Address, displacedName).GetGroup(), "node %s", node.Address)
+	// The nodes that report after the first one count as lost until then, so their replicas may move at any time.
+	formerHolders := map[string]bool{}
+	checkReplicaName := func(node *devcluster.Node) {
+		if status := clitest.GetReplicaStatus(t, node.Address, displacedName); status == nil {
+			formerHolders[node.Address] = true
+		} else {
+			require.Equal(t, displacedName, status.Group, "node %s", node.Address)
+			require.Equal(t, pinned.ID(), status.GroupId, "node %s", node.Address)
+		}
+	}
+	for _, node := range returning {
+		checkReplicaName(node)
 	}
 	backupDirectory := t.TempDir()
 	sh.Run("backup", backupDirectory)
@@ -99,11 +105,16 @@ func TestGroupWhoseNameWasTakenReturnsUnderAnotherName(t *testing.T) {
 	devtest.KillNodes(t, cluster.Nodes...)
 	for _, node := range returning {
 		devtest.StartNodes(t, node)
-		if slices.Contains(holders, node) {
-			require.Equal(t, pinned.ID(), clitest.GetReplicaStatus(t, node.Address, displacedName).GetGroupId(), "node %s", node.Address)
-		}
+		checkReplicaName(node)
 		require.NotEqual(t, pinned.ID(), clitest.GetReplicaStatus(t, node.Address, "g").GetGroupId())
 		devtest.KillNodes(t, node)
+	}
+	require.Less(t, len(formerHolders), len(returning))
+	if len(formerHolders) > 0 {
+		devtest.StartNodes(t, cluster.Nodes...)
+		clitest.WaitUntil(t, "each node that did not serve the displaced name is no voter", func() bool {
+			return !slices.ContainsFunc(sh.GetGroupStatus(displacedName).Replicas, func(address string) bool { return formerHolders[address] })
+		})
 	}
 }
 
