@@ -189,8 +189,9 @@ type ImportConflict struct {
 	AcceptsAssumeNew bool
 	// AcceptsCorrection is set if IsCorrection would save the file.
 	AcceptsCorrection bool
-	// IsMatchedCorrection is set for a correction of a saved file to the bytes of another one. AssumeNew saves it as the next version of its own file.
-	IsMatchedCorrection bool
+	// IsNextVersion is set for a saved file that was corrected to the bytes of another one or, without a job ID, has changed
+	// back to earlier bytes. AssumeNew saves it as the next version of its own file.
+	IsNextVersion bool
 	// IsByName is set if the file is ambiguous by its name or path, or by the bytes of a version that its job has superseded.
 	// It may be a new version of a saved file.
 	IsByName bool

@@ -292,7 +292,7 @@ func (c *groupCheck) setRefusal(file *checkedFile) {
 		Offset: record.Offset, Path: record.Path, Name: cmp.Or(record.ID, record.Name),
 		AcceptsAssumeSaved:   result.IsAmbiguous && !verdict.MayBeNextVersion() && !verdict.IsMatchedCorrection && file.Assumption != AssumeSaved,
 		AcceptsSkipAmbiguous: verdict.HasSameName, AcceptsAssumeNew: result.IsAmbiguous, AcceptsCorrection: verdict.Cause == importer.CauseChanged,
-		IsMatchedCorrection: verdict.IsMatchedCorrection,
+		IsNextVersion: verdict.IsMatchedCorrection || verdict.IsReverted,
 	}
 	if result.Conflict.IsByName = verdict.MayBeNextVersion() && !verdict.IsMatchedCorrection; verdict.HasPredecessor {
 		result.Conflict.CorrectsOffset = new(record.Offset)

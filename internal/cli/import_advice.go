@@ -33,6 +33,7 @@ func listResolutions(conflict *client.ImportConflict) (resolutions []override) {
 	switch {
 	case conflict == nil:
 		return nil
+	case conflict.IsNextVersion: // AssumeSaved would skip the change.
 	case conflict.AcceptsAssumeSaved:
 		resolutions = []override{{assumption: client.AssumeSaved}}
 	case conflict.AcceptsCorrection:
@@ -70,7 +71,7 @@ func newCommandLine(args []string, flags *pflag.FlagSet, list *importListFlags, 
 // formatAdvice returns the commands that resolve all refusals among results at once, or "".
 func (c commandLine) formatAdvice(files []importFile, results []client.ImportResult) string {
 	var sameFiles, otherFiles, uncheckedFiles []importFile
-	isMoved, offsetAdvice, hasMatchedCorrection := map[string]bool{}, "", false
+	isMoved, offsetAdvice, hasNextVersion := map[string]bool{}, "", false
 	for index, result := range results {
 		resolutions := listResolutions(result.Conflict)
 		if len(resolutions) == 0 {
@@ -83,11 +84,11 @@ func (c commandLine) formatAdvice(files []importFile, results []client.ImportRes
 		if result.Conflict.IsByName && result.Conflict.CorrectsOffset == nil {
 			offsetAdvice = "\nIf an ambiguous file is a new version of a saved one, --correct=PATH@OFFSET says of which; 'sidelog import-status --job-id=ID --list' shows the offsets."
 		}
-		hasMatchedCorrection = hasMatchedCorrection || result.Conflict.IsMatchedCorrection
+		hasNextVersion = hasNextVersion || result.Conflict.IsNextVersion
 		sameFiles = append(sameFiles, importFile{importEntry: entry})
 		entry.override = resolutions[len(resolutions)-1]
 		otherFiles = append(otherFiles, importFile{importEntry: entry})
-		isMoved[files[index].directory] = isMoved[files[index].directory] || result.Conflict.AcceptsAssumeSaved
+		isMoved[files[index].directory] = isMoved[files[index].directory] || resolutions[0].assumption == client.AssumeSaved
 	}
 	if len(otherFiles) == 0 {
 		return ""
@@ -116,7 +117,7 @@ func (c commandLine) formatAdvice(files []importFile, results []client.ImportRes
 		}
 		advice = append(advice, text+command)
 	}
-	if hasMatchedCorrection || slices.ContainsFunc(sameFiles, func(file importFile) bool { return !isOther(file) }) {
+	if hasNextVersion || slices.ContainsFunc(sameFiles, func(file importFile) bool { return !isOther(file) }) {
 		addAdvice(sameAdvice, sameCommand)
 	}
 	if slices.ContainsFunc(otherFiles, isOther) && (len(advice) == 0 || otherCommand != sameCommand) {

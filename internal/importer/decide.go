@@ -209,6 +209,7 @@ func (d *decision) checkDoubt(r *decidedRow) Verdict {
 			verdict = makeVerdict(StateAmbiguous, CauseEqualBytes, same)
 			verdict.HasSameName = true
 		}
+		verdict.IsReverted = findEarlierBytes(&r.Row, r.match) != nil
 	}
 	return verdict
 }

@@ -73,6 +73,8 @@ type Verdict struct {
 	// IsMatchedCorrection is set for an ambiguous correction of the file that the row matches. It is never a duplicate
 	// of another file's record: only AssumeNew resolves it, and saves it as the next version of its own file.
 	IsMatchedCorrection bool
+	// IsReverted is set for any other ambiguous row with the bytes of an earlier version of the file that it matches.
+	IsReverted bool
 	// CanBeOmitted is set for a duplicate that a part of the list may replace by Record.Offset in List.SavedOffsets.
 	// Any other duplicate must stay in that part, with its Assumption.
 	CanBeOmitted bool

@@ -179,7 +179,7 @@ func testEarlierBytesWithoutJob(f fixture) {
 	f.writeFiles("current=A", "first=C")
 	f.requireRefusal("first current", `ambiguous.*offset 0`, "AB")
 	f.requireImport("current --skip-ambiguous", "AB")
-	f.followAdvice(otherFilesAdvice, "ABA", f.buildArgs("current")...)
+	f.followAdvice(sameFilesAdvice, "ABA", f.buildArgs("current")...)
 }
 
 func testLinkSwitchedBack(f fixture) {

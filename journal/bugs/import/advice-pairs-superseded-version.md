@@ -12,6 +12,8 @@
   With 40,000 histories it also showed that an empty file, paired with a version that the same list corrects, would be saved by the rerun. It is now saved at once.
 - **A second form** needs no move: `q` is corrected to the bytes of the unlisted `p`, and the advice, `--assume-saved=q`, paired it with `p`.
   `--skip-ambiguous` did the same for equal names. No assumption now pairs a matched correction, and its advice is `--assume-new`.
+- **A third form** has no job ID: a file changes back to earlier bytes in place. `--assume-saved` still pairs it with that version, as the released
+  `--skip-ambiguous` does, but the advice is `--assume-new`.
 - **Cost:** a job's list cannot hold a copy of a superseded version without saving it again. If that list makes the correction, only its rerun is refused.
 - **Rejected:** allowing the pair if another row has the current version. That keeps such lists working, but "saved" would have two meanings in a job.
 - **Tests:** `importer.TestSupersededVersionIsNotSaved`, `followAdvice` in `TestRandomHistories`, and `TestOverrides/CorrectionAfterRollbackFromMovedFile`
