@@ -156,6 +156,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [What the benchmark counts](design/benchmark-accounting.md)
 - [Full figures of 43764c7, 684be75 and 99022a9](design/full-figures.md)
 - [Figures of each release](design/round-figures.md)
+- [Figures before the final code](design/figures-before-the-final-code.md)
 - [Operation costs](design/operation-costs.md)
 - [Bottlenecks on separate machines](design/separate-machines.md)
 - [The scheduler and degraded nodes on 300 machines](design/three-hundred-nodes.md)

@@ -55,7 +55,7 @@ Both peaks are below the lowest of the three runs of 5fa82b3, which ran on anoth
 |---|---|---|---|---|
 | `--fault delay --import-rate 150 --duration 15s` | 2.2 s | 13, 12, 1,475 | 156, 147 | 10 |
 | `--fault leader-kills --link-rate 1000 --duration 35s` | 0.5 s | 19, 83, 61 | 213, 161 | 5 |
-| The [rebuild](../../docs/performance.md#node-failure) | 0.4 s | 24, 40, 40 | 96, 102 | 2 |
+| The rebuild | 0.4 s | 24, 40, 40 | 96, 102 | 2 |
 
 The delayed node was marked as degraded after about 1 s, and its 323 groups each held an election. The rebuild copied 3.2 GiB from 4
 peers in 19.6 s, at a p99 of 39 ms, which is outside the latency bound. Its 166 MiB/s are 46% of the link's nominal rate; the report's own

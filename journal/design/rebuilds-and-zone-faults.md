@@ -38,7 +38,7 @@ A second question followed from the first runs: is the wait after a death during
 
 ## Results
 
-[The manual](../../docs/performance.md#node-failure) has the table. Three further machines ran `bench --addr`, and a script on each node injected its faults at fixed times.
+[The earlier figures](figures-before-the-final-code.md#node-failure) have the table. Three further machines ran `bench --addr`, and a script on each node injected its faults at fixed times.
 
 - **Planned reboots** caused 36,000 leadership transfers and no election. The waits above 250 ms came with transfers, half of them while balancing returned leaderships. A transfer takes about five
   commits in a row, at a median of 20 ms each. The same machines had longer waits without any fault.

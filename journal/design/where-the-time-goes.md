@@ -80,7 +80,7 @@ A later table for [30 machines](imports-on-separate-machines.md#where-the-time-g
 
 ## Three nodes on one disk
 
-The main job at commit e49ae43c, on an otherwise idle VM with 32 cores: three windows of 60 s that alternate with a8ff57eb ([all loads](../../docs/performance.md#main-job)).
+The main job at commit e49ae43c, on an otherwise idle VM with 32 cores: three windows of 60 s that alternate with a8ff57eb ([later loads](figures-before-the-final-code.md#main-job)).
 A script read `/proc/stat`, `/proc/diskstats` and the nodes' `/metrics` at both ends of each window. The host withheld 71, 6 and 2 vCPU-seconds from the three rounds.
 
 The limit is counted twice. The **model** ran for 8 s just before the job: three processes that write, sync, rename and recycle files of 8 to 64 MiB beside a log with 20,000 writes/s
