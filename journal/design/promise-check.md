@@ -218,6 +218,23 @@ My first rollback fault proved little: the lagging zone had met the node after t
 | `Group.GetStatus` ignores `ReadOptions.MinOffset`, so a follower's status can lack the caller's own write. Release a8ff57eb does too. | Product. Its documentation now says so (9c548d72), and the rule applies to pages only. |
 | A node had just been replaced, and had no replicas yet. Another then shared groups with only three peers outside its zone, and its stop left no proof. A death during that maintenance stopped 13 of 48 groups (seed 101). | Within the manual's rule, but nothing showed it. The node now logs a warning, and the check requires writes only after a recorded clean stop. |
 | `LinkRecord` failed with an I/O error (seeds 103, 105). | The check. It had cut that volume's power. |
+| A watcher had epoch 80, and the check expected 79 (seed 121). | The check. A fence that had timed out committed later. It now asks the leader, and the seed passes. |
 
 Not recorded here: `--stamp-dir`, the shares of job weights and rates, which replica serves a nearby read, and whether a manual group stays in place. The loop
 devices keep every write that has reached them, so a missing flush of a device's cache would pass.
+
+### Runs
+
+An event is one recorded call or page of a tail. A full run has 27 faults and takes 5 minutes; the seed fixes their order and targets, but not their timing.
+The first pass, from 3299f106 to a66f14ea, completed 15 runs and had only the findings above. The last passes used new seeds, and each ran once:
+
+| Commit | Seeds (6 nodes, 6 with TLS, 3 nodes) | Events | Faults | Violations | Alterations reported |
+|---|---|---|---|---|---|
+| b30a854c | 37001 to 37003 | 1,427,660 | 81 | 0 | 69 of 69 |
+| dc8e381a | 37011 to 37013 | 1,631,282 | 81 | 0 | 69 of 69 |
+| 84f4e870, the final code | 37021 to 37023 | 1,571,201 | 81 | 0 | 69 of 69 |
+
+On 84f4e870, the planted image under `--trust-disk` gave 876 reports of lost records. The existing checkers passed too, with new seeds: `chaos` on 6 nodes with
+`--side-dir` (b30a854c, seed 37004, 236,880 operations, 56 crashes, no drift), and the package `promises` (2a81c5cd, seed 37005).
+
+These imports never change a file's bytes, so they could not find the wrong advice after a refusal that 2835266f, 14d18d5b and 84f4e870 fix. A separate check of import histories did.
