@@ -172,6 +172,7 @@ time. The [manual](../README.md#documentation) describes the present.
 - [The fault layer and the log store's crash tests](design/fault-layer.md)
 - [Testing damage on all nodes at once](design/damage-testing.md)
 - [The independent check of the promises](design/promise-check.md)
+- [The checks of the release](design/release-checks.md)
 - [Four tests that failed rarely](design/rare-failures.md)
 - [One driver and one checker for the test harnesses](design/test-harnesses.md)
 - [Ports and process lifetime of local clusters](design/local-clusters.md)
