@@ -152,34 +152,48 @@ The time sufficed for only two runs with linking consumers and one with 600,000 
 
 ## The final code
 
-Commit 5dbae55d, with the same method and kind of VM: three rounds that alternate with a8ff57eb, and windows of 60 s. The model now runs five slices of 0.8 s
+Commit 5dbae55d, with the same method and kind of VM: rounds that alternate with a8ff57eb, and windows of 60 s. **The host was starved in most of them** (last row). The third run of the full load is from another VM. The model now runs five slices of 0.8 s
 (`diskmodel -rounds 5 -window 0.8s -defaults fill=1,inflight=2048 H:hold=1,align=1,interval=8ms`, with `rate=150000` for the full load).
 
 | | Main job | a8ff57eb | Full load | a8ff57eb |
 |---|---|---|---|---|
-| **Goodput,** MiB/s@p99 in ms; bold is outside the bound | 755@21, **447@65**, **621@37** | **518@25.1**, **154@1,532**, **228@38** | **124@623**, **203@541** | **71@inf** |
-| Its lowest third of the window | 651, 414, 557 | 313, 14, 61 | 100, 138 | 10 |
-| **Limit:** model, MiB/s@p99 | 1,030@11, 504@17, 687@12 | 1,263@10, 198@32, 523@17 | 906@11, 458@17 |  |
+| **Goodput,** MiB/s@p99 in ms; bold is outside the bound | 755@21, **447@65**, **621@37** | **518@25.1**, **154@1,532**, **228@38** | **124@623**, **203@541**, **389@33** | **71@timeout** |
+| Its lowest third of the window | 651, 414, 557 | 313, 14, 61 | 100, 138, 368 | 10 |
+| **Limit:** model, MiB/s@p99 | 1,030@11, 504@17, 687@12 | 1,263@10, 198@32, 523@17 | 906@11, 458@17, 902@16 |  |
 | Probe, MiB/s | 1,425, 1,082, 1,120 | 1,569, 637, 827 |  |  |
-| **One import,** s: median | 9.6, 15.3, 10.2 | 9.1, 19.8, 14.9 | 25.6, 24.6 | 39.3 |
-| p99 | 17, 23, 19 | 38, 61, 55 | 57, 47 | 62 |
-| **One small write,** ms: median | 11, 12, 12 | 7.6, 295, 7.9 | 35, 17 | inf |
-| p99.9 | 100, 127, 233 | 51, 2,327, 67 | 1,163, 930 | inf |
-| p99 before the imports | 8.0, 12, 8.9 | 5.2, 831, 10 | 1,278, 17 | 136 |
-| p99 of the median second | 20, 22, 21 | 19, 813, 26 | 83, 38 | inf |
-| p99 of the worst second | 126, 153, 279 | 57, 2,687, 79 | 1,343, 1,073 | inf |
-| Seconds with a p99 above 25 ms | 4, 18, 5 | 13, 60, 30 | 60, 47 | 60 |
-| Above 50 ms | 1, 6, 3 | 3, 60, 4 | 57, 21 | 60 |
-| **Cores** of all nodes | 4.2, 3.6, 3.8 | 7.2, 3.7, 6.1 | 7.0, 6.7 | 6.4 |
-| Of the client | 1.5, 1.3, 1.4 | 2.3, 1.4, 2.0 | 2.3, 2.3 | 2.0 |
-| Idle share of the machine, % | 84, 84, 85 | 70, 49, 72 | 49, 70 | 23 |
-| **The disk:** time with a request in flight, % | 92, 91, 92 | 94, 95, 91 | 84, 90 | 74 |
-| MiB/s written | 2,305, 1,383, 1,908 | 1,600, 580, 750 | 551, 787 | 339 |
-| MiB/s discarded | 110, 153, 113 | 143, 228, 121 | 84, 119 | 247 |
-| Flushes/s | 915, 1,001, 857 | 2,011, 123, 1,990 | 665, 1,248 | 139 |
-| Time in which a node's disk bound held bulk writes back, % | 95, 91, 96 | 100, 84, 96 | 92, 97 | 47 |
-| **A leader's time for an upload,** mean, s | 9.1, 15.1, 10.5 | 10.3, 23.5, 17.5 | 26.7, 23.4 | 6.0 |
-| Mean wait for admission, s | 8.1, 13.5, 9.2 | 9.3, 22.5, 15.5 | 26.9, 22.1 | 7.1 |
-| Mean wait of a chunk for the disk, ms | 19, 32, 23 | 27, 93, 47 | 125, 75 | 113 |
-| Largest RSS of a node, MiB | 363, 361, 363 | 464, 674, 503 | 1,221, 1,265 | 1,898 |
-| vCPU-seconds that the host withheld | 1, 60, 1 | 1, 1,130, 137 | 1,176, 179 | 1,815 |
+| **One import,** s: median | 9.6, 15.3, 10.2 | 9.1, 19.8, 14.9 | 25.6, 24.6, 19.1 | 39.3 |
+| p99 | 17, 23, 19 | 38, 61, 55 | 57, 47, 28 | 62 |
+| **One small write,** ms: median | 11, 12, 12 | 7.6, 295, 7.9 | 35, 17, 14 | timeout |
+| p99.9 | 100, 127, 233 | 51, 2,327, 67 | 1,163, 930, 61 | timeout |
+| p99 before the imports | 8.0, 12, 8.9 | 5.2, 831, 10 | 1,278, 17, 17 | 136 |
+| p99 of the median second | 20, 22, 21 | 19, 813, 26 | 83, 38, 24.9 | timeout |
+| p99 of the worst second | 126, 153, 279 | 57, 2,687, 79 | 1,343, 1,073, 78 | timeout |
+| Seconds with a p99 above 25 ms | 4, 18, 5 | 13, 60, 30 | 60, 47, 29 | 60 |
+| Above 50 ms | 1, 6, 3 | 3, 60, 4 | 57, 21, 2 | 60 |
+| **Cores** of all nodes | 4.2, 3.6, 3.8 | 7.2, 3.7, 6.1 | 7.0, 6.7, 7.3 | 6.4 |
+| Of the client | 1.5, 1.3, 1.4 | 2.3, 1.4, 2.0 | 2.3, 2.3, 2.4 | 2.0 |
+| Idle share of the machine, % | 84, 84, 85 | 70, 49, 72 | 49, 70, 70 | 23 |
+| **The disk:** time with a request in flight, % | 92, 91, 92 | 94, 95, 91 | 84, 90, 88 | 74 |
+| MiB/s written | 2,305, 1,383, 1,908 | 1,600, 580, 750 | 551, 787, 1,345 | 339 |
+| MiB/s discarded | 110, 153, 113 | 143, 228, 121 | 84, 119, 99 | 247 |
+| Flushes/s | 915, 1,001, 857 | 2,011, 123, 1,990 | 665, 1,248, 1,446 | 139 |
+| Time in which a node's disk bound held bulk writes back, % | 95, 91, 96 | 100, 84, 96 | 92, 97, 86 | 47 |
+| **A leader's time for an upload,** mean, s | 9.1, 15.1, 10.5 | 10.3, 23.5, 17.5 | 26.7, 23.4, 17.2 | 6.0 |
+| Mean wait for admission, s | 8.1, 13.5, 9.2 | 9.3, 22.5, 15.5 | 26.9, 22.1, 15.1 | 7.1 |
+| Mean wait of a chunk for the disk, ms | 19, 32, 23 | 27, 93, 47 | 125, 75, 30 | 113 |
+| Largest RSS of a node, MiB | 363, 361, 363 | 464, 674, 503 | 1,221, 1,265, 1,006 | 1,898 |
+| vCPU-seconds that the host withheld | 1, 60, 1 | 1, 1,130, 137 | 1,176, 179, 1 | 1,815 |
+
+Only the runs with 1 in the last row describe the code. In them the disk is still the limit: it has a request in flight 88 to 92% of the time, and at least 70% of the cores are idle.
+The main job's p99 of 37 ms comes from three seconds above 50 ms, as did 502 ms in a run of aa466f36 without withheld time. No per-second disk figures were kept, so slow phases of the disk are a guess.
+
+Before this series, aa466f36 ran against itself without the low-latency mode (f074493c reverted). Only the third round had a quiet host, so these are single runs, and the mode stayed on that weak evidence:
+
+| | With the mode | Without | a8ff57eb |
+|---|---|---|---|
+| Main job, 60 s (model) | 547@502 (668) | 480@315 (786) | Starved |
+| Small files on 6 nodes, 10 s | 349@23 | 343@26 | 293@22 |
+| Flood of batches, 10 s | 287@24 | 348@25.0 | 206@23 |
+
+Wrong guess: that a fresh VM stays quiet. Two series lost about 30 of 65 minutes, and a test of the withheld time before the second did not predict it. So most loads have one run, and TLS, mixed sizes,
+the urgent job, single operations and idle groups have none.
