@@ -1,15 +1,21 @@
 package mutation
 
 var (
-	shortImportHistories  = test{"importer", "TestAllShortHistories"}
-	randomImportHistories = test{"importer", "TestRandomHistories"}
+	shortImportHistories     = test{"importer", "TestAllShortHistories"}
+	supersededImportVersions = test{"importer", "TestSupersededVersionIsNotSaved"}
+	randomImportHistories    = test{"importer", "TestRandomHistories"}
 )
 
 var importMutations = []mutation{
 	{
 		"import-doubt-by-bytes", "importer/decide.go",
-		[]edit{{"equal != nil && !r.isEmpty()", "false"}},
+		[]edit{{"(!r.isEmpty() || equal.file == named.getFile())", "equal.file == named.getFile()"}, {"equal != nil && !r.isEmpty()", "false"}},
 		shortImportHistories,
+	},
+	{
+		"import-doubt-by-superseded-bytes", "importer/decide.go",
+		[]edit{{"equal != nil && !r.isEmpty()", "false"}},
+		supersededImportVersions,
 	},
 	{
 		"import-doubt-by-name", "importer/decide.go",
