@@ -93,3 +93,16 @@ Two runs had no second above 32 ms afterwards.
 - From reading: the rate limit's trial and expiry times have no monotonic reading, so a clock that is set back keeps a limit for that much longer.
 - `bench --fault` with `slow-disk`, `full-disk` and `stall` for 8 s, beside 80 MiB/s on a busy machine: no failed request or check, and the rate returned. One of three `stall` runs had
   7 s at 9 to 54 MiB/s, 10 s after the fault. The two repeats logged the rate limit, which never started, and had no such phase.
+
+## The main job on the final code
+
+Windows of 60 s, alternating, each pair of columns on one VM. † marks a host that withheld over half a core.
+
+| 3299f106, without the mode | 1597b4e7 | Release a8ff57eb | 1597b4e7 | Release a8ff57eb | aa466f36 |
+|---|---|---|---|---|---|
+| 752@42 | 762@23 | 669@24 | 765@27 | 275@39† | 104@71† |
+| 743@20 | 626@28 | 304@44† | 690@21 | 154@401† | 291@227† |
+| 650@22 | 516@22 | 432@44 | 600@22 | 234@29† | 547@502 |
+
+The commit without the mode also leaves the bound in one run of three, so the misses predate it. The median goodput is 16% lower with it. But every series falls from run to run,
+and the final code always ran second, so these runs neither show nor exclude a cost. A series in the opposite order, with only f074493c reverted, would decide that.
