@@ -105,4 +105,7 @@ Windows of 60 s, alternating, each pair of columns on one VM. † marks a host t
 | 650@22 | 516@22 | 432@44 | 600@22 | 234@29† | 547@502 |
 
 The commit without the mode also leaves the bound in one run of three, so the misses predate it. The median goodput is 16% lower with it. But every series falls from run to run,
-and the final code always ran second, so these runs neither show nor exclude a cost. A series in the opposite order, with only f074493c reverted, would decide that.
+and the final code always ran second, so these runs neither show nor exclude a cost.
+
+In the opposite order, 1597b4e7 had 593@72, 620@27 and 495@55†, and 3299f106 had 648@26, 655@23 and 456@35†. So the final code has 5 to 21% less goodput in four of the five quiet pairs,
+and a higher p99 in three. That is probably a regression. The mode is the first suspect, but the two commits differ in more, so it needs a series with only f074493c reverted.
